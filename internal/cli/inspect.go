@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -19,8 +20,11 @@ const (
 )
 
 func formatCopies(piece admin.Piece) string {
-	first, second := piece.Copies[0], piece.Copies[1]
-	return fmt.Sprintf("%s (%s), %s (%s)", cmp.Or(first.Server, "no server"), first.State, cmp.Or(second.Server, "no server"), second.State)
+	descriptions := make([]string, len(piece.Copies))
+	for index, replica := range piece.Copies {
+		descriptions[index] = fmt.Sprintf("%s (%s)", cmp.Or(replica.Server, "no server"), replica.State)
+	}
+	return strings.Join(descriptions, ", ")
 }
 
 func newLocateCommand() *cobra.Command {

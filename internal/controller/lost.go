@@ -6,18 +6,14 @@ import (
 	"tenure/internal/cluster/clustermap"
 )
 
-// listHolders returns the servers that may hold records of volume: its replicas, and then its former server.
-func (v storageView) listHolders(volume *clustermap.Volume) []*serverState {
-	first, second := v.getReplicas(volume)
-	if volume.FormerServer == "" {
-		return []*serverState{first, second}
-	}
-	return []*serverState{first, second, v.byName[volume.FormerServer]}
+// listHolders returns the servers that may hold records of volume: its replicas, and then its former servers.
+func (v storageView) listHolders(volume *clustermap.Volume) serverList {
+	return slices.Concat(v.getReplicas(volume), v.findServers(volume.FormerServers))
 }
 
 // isUnread reports whether holder, or a disk that it has replaced, may have records of volume that the replicas cannot fetch (R23, R27).
 func (v storageView) isUnread(volume *clustermap.Volume, holder *serverState) bool {
-	if holder.Name == volume.FormerServer || !holder.isHealthy() {
+	if volume.HasFormerServer(holder.Name) || !holder.isHealthy() {
 		return true
 	}
 	replica := holder.findReplica(volume.ID)
@@ -27,28 +23,24 @@ func (v storageView) isUnread(volume *clustermap.Volume, holder *serverState) bo
 }
 
 // listUnreadHolders returns the servers that an operator must declare lost to give up the missing records of volume.
-// If no disk is absent, those are the two on which the records are corrupt.
-func (v storageView) listUnreadHolders(volume *clustermap.Volume) []*serverState {
-	unread := slices.DeleteFunc(v.listHolders(volume), func(holder *serverState) bool { return !v.isUnread(volume, holder) })
-	if first, second := v.getReplicas(volume); len(unread) == 0 && first.hasLostRecords(volume.ID) && second.hasLostRecords(volume.ID) {
-		return []*serverState{first, second}
+// If no disk is absent, those are the replicas, on each of which the records are corrupt.
+func (v storageView) listUnreadHolders(volume *clustermap.Volume) serverList {
+	unread := v.listHolders(volume).filterServers(func(holder *serverState) bool { return v.isUnread(volume, holder) })
+	if replicas := v.getReplicas(volume); len(unread) == 0 && replicas.haveLostRecords(volume.ID) {
+		return replicas
 	}
 	return unread
 }
 
 // listUnreadNames returns the names of listUnreadHolders, sorted.
-func (v storageView) listUnreadNames(volume *clustermap.Volume) (names []string) {
-	for _, holder := range v.listUnreadHolders(volume) {
-		names = append(names, holder.Name)
-	}
-	slices.Sort(names)
-	return names
+func (v storageView) listUnreadNames(volume *clustermap.Volume) []string {
+	return slices.Sorted(slices.Values(v.listUnreadHolders(volume).listNames()))
 }
 
 // listHandovers returns for each volume the running servers that have yet to offer their records
 // to the listed replicas. A server that cannot read them counts only while they may be the last copy, and it is not declared lost.
-func (v storageView) listHandovers(current *clustermap.Map) map[clustermap.VolumeID][]*serverState {
-	senders := map[clustermap.VolumeID][]*serverState{}
+func (v storageView) listHandovers(current *clustermap.Map) map[clustermap.VolumeID]serverList {
+	senders := map[clustermap.VolumeID]serverList{}
 	for _, server := range v.servers {
 		if !server.isReady() {
 			continue
@@ -58,8 +50,7 @@ func (v storageView) listHandovers(current *clustermap.Map) map[clustermap.Volum
 			if volume == nil {
 				continue
 			}
-			first, second := v.getReplicas(volume)
-			mayBeLastCopy := volume.Lost || !first.isReplicaComplete(volume.ID) && !second.isReplicaComplete(volume.ID)
+			mayBeLastCopy := volume.Lost || !v.getReplicas(volume).hasCompleteReplica(volume.ID)
 			if !handover.Unreadable && !server.hasFailedDisk() || mayBeLastCopy && !server.Lost {
 				senders[volume.ID] = append(senders[volume.ID], server)
 			}
@@ -68,20 +59,19 @@ func (v storageView) listHandovers(current *clustermap.Map) map[clustermap.Volum
 	return senders
 }
 
-// isCollected reports whether both replicas of volume are empty after an accepted loss, which has given up its records (R2, R32).
+// isCollected reports whether all replicas of volume are empty after an accepted loss, which has given up its records (R2, R32).
 func (v storageView) isCollected(volume *clustermap.Volume) bool {
 	isEmpty := func(server *serverState) bool {
 		return server.isHealthy() && server.status.MapVersion >= volume.ChangedAt && server.findReplica(volume.ID) != nil && server.findReplica(volume.ID).MayBeCollected
 	}
-	first, second := v.getReplicas(volume)
-	return volume.State != clustermap.VolumeOpen && !volume.Lost && volume.FormerServer == "" && isEmpty(first) && isEmpty(second)
+	return volume.State != clustermap.VolumeOpen && !volume.Lost && !volume.IsUnmerged() && v.getReplicas(volume).matchesAll(isEmpty)
 }
 
 // planLostVolume returns nil unless volume has no complete replica, and every unread server is declared lost (R2).
-// If neither replica is left, the transition gives the volume empty replicas, which answer that its records are lost.
+// If no replica is left, the transition gives the volume empty replicas, which answer that its records are lost.
 func (v storageView) planLostVolume(volume *clustermap.Volume, drawRandom func() uint64) transition {
-	first, second := v.getReplicas(volume)
-	if volume.State == clustermap.VolumeOpen || first.isReplicaComplete(volume.ID) || second.isReplicaComplete(volume.ID) {
+	replicas := v.getReplicas(volume)
+	if volume.State == clustermap.VolumeOpen || replicas.hasCompleteReplica(volume.ID) {
 		return nil
 	}
 	for _, holder := range v.listHolders(volume) {
@@ -89,23 +79,19 @@ func (v storageView) planLostVolume(volume *clustermap.Volume, drawRandom func()
 			return nil
 		}
 	}
-	var unread []clustermap.StorageServer
-	for _, holder := range v.listUnreadHolders(volume) {
-		unread = append(unread, holder.StorageServer)
-	}
+	unread := v.listUnreadHolders(volume).listEntries()
 	if len(unread) == 0 && !volume.Lost || slices.ContainsFunc(unread, func(server clustermap.StorageServer) bool { return !server.Lost }) {
 		return nil
 	}
-	replicas := [2]clustermap.StorageServer{first.StorageServer, second.StorageServer}
-	if first.isOffline() && second.isOffline() {
+	servers := replicas.listEntries()
+	if replicas.matchesAll((*serverState).isOffline) {
 		targets := slices.DeleteFunc(slices.Clone(v.usable), func(server *serverState) bool { return volume.RefersTo(server.Name) })
 		if spansTwoHosts(targets) {
-			target := drawByFreeSpace(targets, drawRandom)
-			replicas = [2]clustermap.StorageServer{target.StorageServer, drawByFreeSpace(listPartners(targets, target), drawRandom).StorageServer}
+			servers = drawReplicas(targets, nil, clustermap.MinReplicaCount, drawRandom).listEntries()
 		}
 	}
-	if volume.GetLostVolume(replicas) == *volume {
+	if lost := volume.GetLostVolume(servers); lost.Equal(volume) {
 		return nil
 	}
-	return func(draft *clustermap.Draft) { draft.MarkVolumeLost(*volume, unread, replicas) }
+	return func(draft *clustermap.Draft) { draft.MarkVolumeLost(*volume, unread, servers) }
 }

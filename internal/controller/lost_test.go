@@ -23,7 +23,7 @@ func runLossScenarios(t *testing.T, test func(c *cluster, first, second string, 
 			t.Parallel()
 			runCluster(t, shape{metadataCount: 1, storageCount: 4, gatewayCount: 1}, func(c *cluster) {
 				c.writeObjects(20)
-				servers := c.getMap().FindVolume(c.getAddress(c.written[0]).Volume).Servers
+				servers := c.getMap().FindVolume(c.getAddress(c.written[0]).Volume).ListServers()
 				first, second := servers[0], servers[1]
 				c.storage[first].LosePower()
 				c.storage[second].LosePower()

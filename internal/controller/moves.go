@@ -27,23 +27,29 @@ func (r moveReason) String() string {
 	return [...]string{"", "rebalance", "shared zone", "drain", "shared host", "replica incomplete", "replica unrepairable", "disk failed", "server down"}[r]
 }
 
-// isRepair reports whether only a move gives the volume a second copy on another host. It then gets space before clients do.
+// isRepair reports whether only a move gives the volume another copy on a host of its own. It then gets space before clients do.
 func (r moveReason) isRepair() bool { return r == moveForSharedHost || r >= moveForUnrepairableReplica }
 
 // pendingMove is a volume whose replica on previous is due to be moved.
 type pendingMove struct {
-	volume         *clustermap.Volume
-	previous, kept *serverState
-	reason         moveReason
+	volume   *clustermap.Volume
+	previous *serverState
+	// kept lists the servers of the other replicas.
+	kept   serverList
+	reason moveReason
+}
+
+func newMove(volume *clustermap.Volume, replicas serverList, previous *serverState, reason moveReason) pendingMove {
+	return pendingMove{volume: volume, previous: previous, kept: replicas.omitServer(previous), reason: reason}
 }
 
 // acceptsTarget reports whether the replica may move to server. An incomplete replica also catches up where
-// it is, and a volume in one zone has two copies, so their moves must neither give up a zone nor use up the space that writes need.
+// it is, and a volume in one zone has all copies, so their moves must neither give up a zone nor use up the space that writes need.
 func (m pendingMove) acceptsTarget(server *serverState) bool {
-	if m.volume.RefersTo(server.Name) || server.Host == m.kept.Host || m.reason == moveForSharedZone && server.Zone == m.kept.Zone {
+	if m.volume.RefersTo(server.Name) || m.kept.hasHost(server.Host) || m.reason == moveForSharedZone && m.kept.hasZone(server.Zone) {
 		return false
 	}
-	if m.reason == moveForIncompleteReplica && !m.previous.Draining && !keepsFailureDomains(m.previous, m.kept, server) {
+	if m.reason == moveForIncompleteReplica && !m.previous.Draining && !m.keepsFailureDomains(server) {
 		return false
 	}
 	return m.reason != moveForIncompleteReplica && m.reason != moveForSharedZone || server.hasSpareSpace()
@@ -54,19 +60,19 @@ func (s *serverState) hasSpareSpace() bool {
 	return s.status.UsedBytes < maxUsedToFreeRatio*s.status.FreeBytes
 }
 
-// listZonesWithSpace returns up to two zones that have a usable server with spare space.
+// listZonesWithSpace returns up to clustermap.MaxReplicaCount zones that have a usable server with spare space.
 func (v storageView) listZonesWithSpace() (zones []string) {
 	for _, server := range v.usable {
-		if len(zones) < 2 && server.hasSpareSpace() && !slices.Contains(zones, server.Zone) {
+		if len(zones) < clustermap.MaxReplicaCount && server.hasSpareSpace() && !slices.Contains(zones, server.Zone) {
 			zones = append(zones, server.Zone)
 		}
 	}
 	return zones
 }
 
-// canSpanZones reports whether first and second share a zone, although another of zones has space.
-func canSpanZones(first, second *serverState, zones []string) bool {
-	return first.Zone == second.Zone && slices.ContainsFunc(zones, func(zone string) bool { return zone != first.Zone })
+// canSpanZones reports whether two of replicas share a zone, although one of zones, which have space, has no replica.
+func canSpanZones(replicas serverList, zones []string) bool {
+	return replicas.sharesZone() && slices.ContainsFunc(zones, func(zone string) bool { return !replicas.hasZone(zone) })
 }
 
 // repairPolicy decides from one view which replicas must move. It has no side effects.
@@ -94,7 +100,10 @@ func (p repairPolicy) isOverdue(server *serverState, volume clustermap.VolumeID)
 	return isIncomplete && server.isReady() && p.view.now-since >= p.repairDelay
 }
 
-func (p repairPolicy) findReason(volume *clustermap.Volume, server, partner *serverState) moveReason {
+func (p repairPolicy) findReason(volume *clustermap.Volume, replicas serverList, server *serverState) moveReason {
+	isCompleteOnSameHost := func(other *serverState) bool {
+		return other != server && other.Host == server.Host && !other.Draining && other.isReplicaComplete(volume.ID)
+	}
 	switch isDue := p.isRepairDue(server); {
 	case isDue && server.isDown():
 		return moveForDownServer
@@ -102,10 +111,10 @@ func (p repairPolicy) findReason(volume *clustermap.Volume, server, partner *ser
 		return moveForFailedDisk
 	case p.isOverdue(server, volume.ID) && server.isUnrepairable(volume.ID):
 		return moveForUnrepairableReplica
-	case p.isOverdue(server, volume.ID) && partner.isReplicaComplete(volume.ID):
+	case p.isOverdue(server, volume.ID) && replicas.hasCompleteReplica(volume.ID):
 		// An emptied server receives only its own repair rate. Moving its replicas uses that of every server.
 		return moveForIncompleteReplica
-	case server.Host == partner.Host && !partner.Draining && partner.isReplicaComplete(volume.ID):
+	case replicas.matchesAny(isCompleteOnSameHost):
 		return moveForSharedHost
 	case server.Draining:
 		return moveForDrain
@@ -113,23 +122,33 @@ func (p repairPolicy) findReason(volume *clustermap.Volume, server, partner *ser
 	return noMove
 }
 
+// findMove returns the most urgent move of volume, or one with the reason noMove. zones is the result of listZonesWithSpace.
+func (p repairPolicy) findMove(volume *clustermap.Volume, zones []string) pendingMove {
+	replicas := p.view.getReplicas(volume)
+	previous, reason := replicas[0], noMove
+	for _, server := range replicas {
+		if found := p.findReason(volume, replicas, server); found > reason {
+			previous, reason = server, found
+		}
+	}
+	if reason == noMove && volume.State == clustermap.VolumeSealed && canSpanZones(replicas, zones) && replicas.areReplicasComplete(volume.ID) {
+		previous, reason = slices.MinFunc(replicas.filterServers(replicas.sharesZoneWith), compareFreeBytes), moveForSharedZone
+	}
+	if reason == noMove {
+		return pendingMove{}
+	}
+	return newMove(volume, replicas, previous, reason)
+}
+
+func compareFreeBytes(left, right *serverState) int {
+	return cmp.Compare(left.status.FreeBytes, right.status.FreeBytes)
+}
+
 // listPendingMoves returns at most one move per volume, the most urgent first.
 func (p repairPolicy) listPendingMoves(current *clustermap.Map) (moves []pendingMove) {
 	zones := p.view.listZonesWithSpace()
 	for index := range current.Volumes {
-		volume := &current.Volumes[index]
-		first, second := p.view.getReplicas(volume)
-		move := pendingMove{volume: volume, previous: first, kept: second, reason: p.findReason(volume, first, second)}
-		if reason := p.findReason(volume, second, first); reason > move.reason {
-			move = pendingMove{volume: volume, previous: second, kept: first, reason: reason}
-		}
-		if move.reason == noMove && volume.State == clustermap.VolumeSealed && canSpanZones(first, second, zones) &&
-			first.isReplicaComplete(volume.ID) && second.isReplicaComplete(volume.ID) {
-			if move.reason = moveForSharedZone; second.status.FreeBytes < first.status.FreeBytes {
-				move.previous, move.kept = second, first
-			}
-		}
-		if move.reason != noMove {
+		if move := p.findMove(&current.Volumes[index], zones); move.reason != noMove {
 			moves = append(moves, move)
 		}
 	}
@@ -143,67 +162,86 @@ func (p repairPolicy) planUnmergedVolumes(current *clustermap.Map, drawRandom fu
 	handovers := p.view.listHandovers(current)
 	for index := range current.Volumes {
 		volume := &current.Volumes[index]
-		first, second := p.view.getReplicas(volume)
-		senders := slices.DeleteFunc(handovers[volume.ID], func(sender *serverState) bool { return volume.HasServer(sender.Name) })
-		if len(senders) > 0 && volume.Lost && !first.isOffline() && !second.isOffline() {
-			if volume.FormerServer == "" {
-				transitions = append(transitions, func(draft *clustermap.Draft) { draft.SetFormerServer(*volume, senders[0].Name) })
-			}
-			continue
-		}
-		if len(handovers[volume.ID]) == 0 && p.view.isCollected(volume) {
-			transitions = append(transitions, func(draft *clustermap.Draft) {
-				draft.MarkVolumeLost(*volume, nil, [2]clustermap.StorageServer{first.StorageServer, second.StorageServer})
-			})
-			continue
-		}
-		if markLost := p.view.planLostVolume(volume, drawRandom); markLost != nil {
-			transitions = append(transitions, markLost)
-			continue
-		}
-		isMerged := func(server *serverState) bool {
-			return server.isReplicaComplete(volume.ID) && server.status.MapVersion >= volume.ChangedAt
-		}
-		isStalled := p.isOverdue(first, volume.ID) && p.isOverdue(second, volume.ID) &&
-			(first.findReplica(volume.ID).Damaged || second.findReplica(volume.ID).Damaged)
-		if former := p.view.byName[volume.FormerServer]; former != nil {
-			// The replicas of a lost volume may have caught up without former, which then has to show that it has handed over.
-			hasHandedOver := !volume.Lost || former.isReady() && former.status.MapVersion >= volume.ChangedAt
-			if isMerged(first) && isMerged(second) && hasHandedOver || former.Lost && (isMerged(first) || isMerged(second)) {
-				transitions = append(transitions, func(draft *clustermap.Draft) { draft.ReleaseFormerServer(*volume) })
-				continue
-			}
-			isStalled = p.isOverdue(first, volume.ID) || p.isOverdue(second, volume.ID)
-		}
-		if volume.State == clustermap.VolumeSealed && (isStalled || p.needsRelocation(volume, first, second) || p.needsRelocation(volume, second, first)) {
-			transitions = append(transitions, func(draft *clustermap.Draft) { draft.CondemnVolume(volume.ID) })
+		if planned := p.planUnmergedVolume(volume, handovers[volume.ID], drawRandom); planned != nil {
+			transitions = append(transitions, planned)
 		}
 	}
 	return transitions
 }
 
-// needsRelocation reports whether the replica on server is overdue, and neither its repair nor a move can complete it.
-func (p repairPolicy) needsRelocation(volume *clustermap.Volume, server, partner *serverState) bool {
-	if !p.isOverdue(server, volume.ID) {
-		return false
+// planUnmergedVolume returns nil or the next change of volume. handovers lists the servers that have yet to offer their records of it.
+func (p repairPolicy) planUnmergedVolume(volume *clustermap.Volume, handovers serverList, drawRandom func() uint64) transition {
+	replicas := p.view.getReplicas(volume)
+	senders := handovers.filterServers(func(sender *serverState) bool { return !volume.HasServer(sender.Name) })
+	if len(senders) > 0 && volume.Lost && !replicas.matchesAny((*serverState).isOffline) {
+		if volume.IsUnmerged() {
+			return nil
+		}
+		sender := senders[0].Name
+		return func(draft *clustermap.Draft) { draft.AddFormerServer(*volume, sender) }
 	}
-	move := pendingMove{volume: volume, previous: server, kept: partner, reason: moveForUnrepairableReplica}
+	if len(handovers) == 0 && p.view.isCollected(volume) {
+		servers := replicas.listEntries()
+		return func(draft *clustermap.Draft) { draft.MarkVolumeLost(*volume, nil, servers) }
+	}
+	if markLost := p.view.planLostVolume(volume, drawRandom); markLost != nil {
+		return markLost
+	}
+	if released := p.view.listReleasableServers(volume, replicas); len(released) > 0 {
+		return func(draft *clustermap.Draft) { draft.ReleaseFormerServers(*volume, released) }
+	}
+	if volume.State == clustermap.VolumeSealed && p.isStalled(volume, replicas) {
+		return func(draft *clustermap.Draft) { draft.CondemnVolume(volume.ID) }
+	}
+	return nil
+}
+
+// listReleasableServers returns the names of the former servers of volume whose records are no longer needed (R27).
+func (v storageView) listReleasableServers(volume *clustermap.Volume, replicas serverList) []string {
+	isMerged := func(server *serverState) bool {
+		return server.isReplicaComplete(volume.ID) && server.status.MapVersion >= volume.ChangedAt
+	}
+	return v.findServers(volume.FormerServers).filterServers(func(former *serverState) bool {
+		// The replicas of a lost volume may have caught up without former, which then has to show that it has handed over.
+		hasHandedOver := !volume.Lost || former.isReady() && former.status.MapVersion >= volume.ChangedAt
+		return replicas.matchesAll(isMerged) && hasHandedOver || former.Lost && replicas.matchesAny(isMerged)
+	}).listNames()
+}
+
+// isStalled reports whether some replica of volume is overdue, and only the relocation of its objects can restore their copies.
+func (p repairPolicy) isStalled(volume *clustermap.Volume, replicas serverList) bool {
+	isOverdue := func(server *serverState) bool { return p.isOverdue(server, volume.ID) }
+	if volume.IsUnmerged() {
+		return replicas.matchesAny(isOverdue)
+	}
+	if replicas.matchesAll(isOverdue) && replicas.matchesAny(func(server *serverState) bool { return server.findReplica(volume.ID).Damaged }) {
+		return true
+	}
+	return replicas.matchesAny(func(server *serverState) bool {
+		return isOverdue(server) && p.needsRelocation(volume, replicas, server)
+	})
+}
+
+// needsRelocation reports whether neither a repair nor a move can complete the overdue replica on server.
+func (p repairPolicy) needsRelocation(volume *clustermap.Volume, replicas serverList, server *serverState) bool {
+	move := newMove(volume, replicas, server, moveForUnrepairableReplica)
 	return server.hasLostRecords(volume.ID) ||
 		server.isUnrepairable(volume.ID) && spansTwoHosts(p.view.usable) && !slices.ContainsFunc(p.view.usable, move.acceptsTarget)
 }
 
-// selectSource returns the server to copy the volume from, or nil if the copy could not be published.
-func (p repairPolicy) selectSource(move pendingMove) *serverState {
-	id := move.volume.ID
-	switch {
-	case move.volume.State == clustermap.VolumeOpen:
+// listSources returns the servers from which the volume may be copied, or none if the copy could not be published.
+func (m pendingMove) listSources() serverList {
+	if m.volume.State == clustermap.VolumeOpen {
 		return nil
-	case move.previous.isReplicaComplete(id) && !move.kept.isReplicaComplete(id):
-		return move.previous
-	case !move.kept.isReady():
-		return nil
-	case move.kept.isReplicaComplete(id) || move.volume.FormerServer == "" || move.previous.Lost:
-		return move.kept
 	}
-	return nil // The copy would be partial, and a volume has room for one former server.
+	complete := m.kept.filterServers(func(server *serverState) bool { return server.isReplicaComplete(m.volume.ID) })
+	switch {
+	case len(complete) > 0:
+		return complete
+	case m.previous.isReplicaComplete(m.volume.ID):
+		return serverList{m.previous}
+	case m.volume.CanAddFormerServer() || m.previous.Lost: // The copy may be partial.
+		return m.kept.filterServers((*serverState).isReady)
+	}
+	return nil
 }

@@ -1,6 +1,10 @@
 package controller
 
-import "time"
+import (
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+)
 
 const (
 	// startupDelay is how long shards stay unassigned after a cold start, so that all servers can join first.
@@ -39,6 +43,8 @@ type Options struct {
 	MaintenanceInterval time.Duration
 
 	VolumeCapacityBytes int64
+	// ReplicaCount is the number of replicas of a new volume, if that many hosts take writes. It is at most clustermap.MaxReplicaCount.
+	ReplicaCount int
 	// StorageTimeout limits a call to a storage server. Two timeouts in sequence mark it as down.
 	StorageTimeout time.Duration
 	// RepairDelay is how long a storage server must be down before its volumes are copied to others.
@@ -58,6 +64,7 @@ func GetDefaultOptions() Options {
 		StampMargin:         5 * time.Minute,
 		MaintenanceInterval: 5 * time.Second,
 		VolumeCapacityBytes: 1 << 30,
+		ReplicaCount:        clustermap.MinReplicaCount,
 		StorageTimeout:      time.Second,
 		RepairDelay:         time.Minute,
 	}

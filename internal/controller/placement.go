@@ -59,12 +59,13 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 	for _, server := range writable {
 		closing[server.Name] = false
 	}
+	isClosing := func(server *serverState) bool { return closing[server.Name] }
 	var open []clustermap.Volume
 	partnerCounts := getPartnerCounts(current)
 	for index := range current.Volumes {
 		switch volume := &current.Volumes[index]; {
 		case volume.State != clustermap.VolumeOpen:
-		case refusing[volume.ID] || partnerCounts[volume.Class] == 0 || closing[volume.Servers[0]] || closing[volume.Servers[1]] || view.byName[volume.Servers[0]].Host == view.byName[volume.Servers[1]].Host:
+		case refusing[volume.ID] || partnerCounts[volume.Class] == 0 || view.getReplicas(volume).matchesAny(isClosing) || view.getReplicas(volume).sharesHost():
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
 		case policy.holdsDataInOneZone(current, volume, zones):
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
@@ -76,9 +77,9 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 		return transitions
 	}
 	for class := range clustermap.ClassCount {
-		for _, pair := range choosePairs(view, writable, open, class, partnerCounts[class], s.runtime.Random) {
-			capacityBytes := computeVolumeCapacity(view.byName[pair[0]], view.byName[pair[1]], s.options.VolumeCapacityBytes)
-			transitions = append(transitions, func(draft *clustermap.Draft) { draft.AddVolume(class, pair, capacityBytes) })
+		for _, replicas := range chooseReplicaSets(view, writable, open, class, partnerCounts[class], s.options.ReplicaCount, s.runtime.Random) {
+			capacityBytes := computeVolumeCapacity(replicas, s.options.VolumeCapacityBytes)
+			transitions = append(transitions, func(draft *clustermap.Draft) { draft.AddVolume(class, replicas.listNames(), capacityBytes) })
 		}
 	}
 	return transitions
@@ -87,8 +88,9 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 // holdsDataInOneZone reports whether an open volume should be sealed so that a replica can move to one of zones. Gateways
 // use such a volume only while they reach no other. Its minimum age limits the number that are sealed meanwhile.
 func (p repairPolicy) holdsDataInOneZone(current *clustermap.Map, volume *clustermap.Volume, zones []string) bool {
-	first, second := p.view.getReplicas(volume)
-	return canSpanZones(first, second, zones) && current.ClusterTime >= volume.StateSince.Add(min(p.repairDelay, maxSharedZoneAge)) && first.reportsRecords(volume.ID)
+	replicas := p.view.getReplicas(volume)
+	return canSpanZones(replicas, zones) && current.ClusterTime >= volume.StateSince.Add(min(p.repairDelay, maxSharedZoneAge)) &&
+		replicas[0].reportsRecords(volume.ID)
 }
 
 // reportsRecords reports whether the server is ready, and its replica of an open volume is not empty.
@@ -133,8 +135,11 @@ func getPartnerCounts(current *clustermap.Map) (counts [clustermap.ClassCount]in
 	return counts
 }
 
-func computeVolumeCapacity(first, second *serverState, maxBytes int64) int64 {
-	return min(maxBytes, max(minVolumeBytes, min(first.status.CapacityBytes, second.status.CapacityBytes)/minVolumesPerDisk))
+func computeVolumeCapacity(replicas serverList, maxBytes int64) int64 {
+	for _, server := range replicas {
+		maxBytes = min(maxBytes, max(minVolumeBytes, server.status.CapacityBytes/minVolumesPerDisk))
+	}
+	return maxBytes
 }
 
 // selectWritable returns the servers that should hold open volumes. If the usable
@@ -159,22 +164,34 @@ func spansTwoHosts(servers []*serverState) bool {
 	return slices.ContainsFunc(servers, func(server *serverState) bool { return server.Host != servers[0].Host })
 }
 
-// choosePairs returns the new volumes of class that give every writable server
-// partners on partnerCount hosts, or on as many as it can pair with. No host is then in every volume, if the others can form a pair.
-func choosePairs(view storageView, writable []*serverState, open []clustermap.Volume, class clustermap.VolumeClass, partnerCount int, drawRandom func() uint64) (pairs [][2]string) {
+// chooseReplicaSets returns the servers of the new volumes of class that give every writable server partners on partnerCount hosts, or on as many
+// as there are. No host is then in every volume, if two others have servers. A volume has replicaCount replicas, or one on each host that it may use.
+func chooseReplicaSets(
+	view storageView, writable []*serverState, open []clustermap.Volume, class clustermap.VolumeClass, partnerCount, replicaCount int, drawRandom func() uint64,
+) (added []serverList) {
 	partnerHosts := make(map[*serverState][]string, len(view.servers))
 	// commonHosts lists the hosts that have a replica of every volume so far.
 	var commonHosts []string
-	addPair := func(first, second *serverState) {
+	recordVolume := func(replicas serverList) {
 		if len(partnerHosts) == 0 {
-			commonHosts = []string{first.Host, second.Host}
+			for _, server := range replicas {
+				commonHosts = append(commonHosts, server.Host)
+			}
 		}
-		commonHosts = slices.DeleteFunc(commonHosts, func(host string) bool { return host != first.Host && host != second.Host })
-		partnerHosts[first], partnerHosts[second] = append(partnerHosts[first], second.Host), append(partnerHosts[second], first.Host)
+		commonHosts = slices.DeleteFunc(commonHosts, func(host string) bool { return !replicas.hasHost(host) })
+		for _, server := range replicas {
+			for _, partner := range replicas.omitServer(server) {
+				partnerHosts[server] = append(partnerHosts[server], partner.Host)
+			}
+		}
+	}
+	addVolume := func(replicas serverList) {
+		recordVolume(replicas)
+		added = append(added, replicas)
 	}
 	for _, volume := range open {
 		if volume.Class == class {
-			addPair(view.byName[volume.Servers[0]], view.byName[volume.Servers[1]])
+			recordVolume(view.getReplicas(&volume))
 		}
 	}
 	var meanFreeBytes int64
@@ -187,7 +204,7 @@ func choosePairs(view storageView, writable []*serverState, open []clustermap.Vo
 			expectedCount = min(partnerCount, 1)
 		}
 		for countDistinct(partnerHosts[server]) < expectedCount {
-			candidates := slices.DeleteFunc(listPartners(writable, server), func(other *serverState) bool {
+			candidates := slices.DeleteFunc(listPartners(writable, serverList{server}), func(other *serverState) bool {
 				return slices.Contains(partnerHosts[server], other.Host)
 			})
 			// Partners may exceed partnerCount by one. Otherwise the two servers of a full
@@ -196,20 +213,28 @@ func choosePairs(view storageView, writable []*serverState, open []clustermap.Vo
 			if partner == nil {
 				break
 			}
-			addPair(server, partner)
-			pairs = append(pairs, [2]string{server.Name, partner.Name})
+			addVolume(drawReplicas(writable, serverList{server, partner}, replicaCount, drawRandom))
 		}
 	}
 	for _, host := range slices.Clone(commonHosts) {
 		others := slices.DeleteFunc(slices.Clone(writable), func(server *serverState) bool { return server.Host == host })
 		if slices.Contains(commonHosts, host) && spansTwoHosts(others) {
-			server := drawByFreeSpace(others, drawRandom)
-			partner := drawByFreeSpace(listPartners(others, server), drawRandom)
-			addPair(server, partner)
-			pairs = append(pairs, [2]string{server.Name, partner.Name})
+			addVolume(drawReplicas(others, nil, replicaCount, drawRandom))
 		}
 	}
-	return pairs
+	return added
+}
+
+// drawReplicas appends to replicas servers of candidates, each on another host, until it has replicaCount or no host is left.
+func drawReplicas(candidates []*serverState, replicas serverList, replicaCount int, drawRandom func() uint64) serverList {
+	for len(replicas) < replicaCount {
+		next := drawByFreeSpace(listPartners(candidates, replicas), drawRandom)
+		if next == nil {
+			break
+		}
+		replicas = append(replicas, next)
+	}
+	return replicas
 }
 
 func countDistinct(hosts []string) (count int) {
@@ -221,11 +246,11 @@ func countDistinct(hosts []string) (count int) {
 	return count
 }
 
-// listPartners returns the servers that may share a volume with server: those
+// listPartners returns the servers that may share a volume with replicas: those
 // on other hosts, and in other zones if there are any.
-func listPartners(servers []*serverState, server *serverState) []*serverState {
-	partners := slices.DeleteFunc(slices.Clone(servers), func(other *serverState) bool { return other.Host == server.Host })
-	return preferServers(partners, func(other *serverState) bool { return other.Zone != server.Zone })
+func listPartners(servers []*serverState, replicas serverList) []*serverState {
+	partners := slices.DeleteFunc(slices.Clone(servers), func(other *serverState) bool { return replicas.hasHost(other.Host) })
+	return preferServers(partners, func(other *serverState) bool { return !replicas.hasZone(other.Zone) })
 }
 
 // preferServers returns the preferred servers, or all if there are none. It reuses servers.

@@ -25,8 +25,8 @@ func newStorageView(serverCount, hostCount, zoneCount int) storageView {
 }
 
 func allocateVolumes(view storageView, open []clustermap.Volume, random *rand.Rand) []clustermap.Volume {
-	for _, pair := range choosePairs(view, view.usable, open, clustermap.ClassStable, stablePartnerCount, random.Uint64) {
-		open = append(open, clustermap.Volume{Servers: pair})
+	for _, replicas := range chooseReplicaSets(view, view.usable, open, clustermap.ClassStable, stablePartnerCount, clustermap.MinReplicaCount, random.Uint64) {
+		open = append(open, clustermap.Volume{Replicas: clustermap.AssignReplicas(replicas.listEntries())})
 	}
 	return open
 }
@@ -40,14 +40,14 @@ func TestPairsSpanFailureDomainsAndSurviveAnyHost(t *testing.T) {
 		open := allocateVolumes(view, nil, random)
 		require.Len(t, allocateVolumes(view, open, random), len(open), "a complete allocation must be stable")
 		for _, volume := range open {
-			first, second := view.byName[volume.Servers[0]], view.byName[volume.Servers[1]]
+			first, second := view.byName[volume.Replicas[0].Server], view.byName[volume.Replicas[1].Server]
 			require.NotEqual(t, first.Host, second.Host)
 			require.True(t, zoneCount == 1 || first.Zone != second.Zone)
 		}
 		for _, server := range view.servers {
 			require.True(t, slices.ContainsFunc(open, func(volume clustermap.Volume) bool { return volume.HasServer(server.Name) }))
 			require.True(t, slices.ContainsFunc(open, func(volume clustermap.Volume) bool {
-				return view.byName[volume.Servers[0]].Host != server.Host && view.byName[volume.Servers[1]].Host != server.Host
+				return view.byName[volume.Replicas[0].Server].Host != server.Host && view.byName[volume.Replicas[1].Server].Host != server.Host
 			}))
 		}
 	})
@@ -61,7 +61,7 @@ func TestVolumesSpreadEvenlyOverManyPartners(t *testing.T) {
 	var open []clustermap.Volume
 	for range volumeCount {
 		open = allocateVolumes(view, open, random)
-		full := open[0].Servers
+		full := open[0].ListServers()
 		partners[full[0]], partners[full[1]] = append(partners[full[0]], full[1]), append(partners[full[1]], full[0])
 		open = open[1:]
 	}
@@ -83,8 +83,7 @@ func TestNoHostIsInEveryOpenVolume(t *testing.T) {
 		open := allocateVolumes(view, nil, rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
 		for _, server := range view.servers {
 			require.True(t, slices.ContainsFunc(open, func(volume clustermap.Volume) bool {
-				first, second := view.getReplicas(&volume)
-				return first.Host != server.Host && second.Host != server.Host
+				return !view.getReplicas(&volume).hasHost(server.Host)
 			}))
 		}
 	})
@@ -93,5 +92,5 @@ func TestNoHostIsInEveryOpenVolume(t *testing.T) {
 func TestUnusedClassGetsNoVolumeOnAServerWithLittleSpace(t *testing.T) {
 	view := newStorageView(3, 3, 1)
 	view.servers[0].status.FreeBytes = 1
-	require.Empty(t, choosePairs(view, view.usable, nil, clustermap.ClassStable, 0, rand.Uint64))
+	require.Empty(t, chooseReplicaSets(view, view.usable, nil, clustermap.ClassStable, 0, clustermap.MinReplicaCount, rand.Uint64))
 }

@@ -81,14 +81,10 @@ func (r *rebalancer) planMoves(current *clustermap.Map, isCopying func(clusterma
 	targets = targets[:min(len(targets), maxTargetCount)]
 	for index := len(current.Volumes) - 1; index >= 0 && len(targets) > 0; index-- {
 		volume := &current.Volumes[index]
-		previous, kept := r.loads[volume.Servers[0]], r.loads[volume.Servers[1]]
-		if volume.State != clustermap.VolumeSealed || volume.FormerServer != "" || previous == nil || kept == nil {
+		if volume.State != clustermap.VolumeSealed || volume.IsUnmerged() {
 			continue
 		}
-		if kept.getUtilization() > previous.getUtilization() {
-			previous, kept = kept, previous
-		}
-		if move, found := r.findMove(volume, previous, kept, targets); found && !isCopying(volume.ID) {
+		if move, found := r.findMove(volume, targets); found && !isCopying(volume.ID) {
 			moves = append(moves, move)
 			r.addCopy(volume, move.previous.Name, move.target.Name)
 			targets = slices.DeleteFunc(targets, func(load *serverLoad) bool { return load.targetCount >= r.maxCopyCount })
@@ -97,22 +93,35 @@ func (r *rebalancer) planMoves(current *clustermap.Map, isCopying func(clusterma
 	return moves
 }
 
-// findMove tries the replica on first, and then that on second.
-func (r *rebalancer) findMove(volume *clustermap.Volume, first, second *serverLoad, targets []*serverLoad) (rebalanceMove, bool) {
-	for _, pair := range [2][2]*serverLoad{{first, second}, {second, first}} {
-		previous, kept := pair[0].server, pair[1].server
+// findMove tries the replicas of volume in descending order of utilization. It moves none unless all are on servers in r.loads.
+func (r *rebalancer) findMove(volume *clustermap.Volume, targets []*serverLoad) (rebalanceMove, bool) {
+	loads := make([]*serverLoad, 0, clustermap.MaxReplicaCount)
+	for _, replica := range volume.Replicas {
+		load := r.loads[replica.Server]
+		if load == nil {
+			return rebalanceMove{}, false
+		}
+		loads = append(loads, load)
+	}
+	slices.SortStableFunc(loads, func(left, right *serverLoad) int { return cmp.Compare(right.getUtilization(), left.getUtilization()) })
+	for _, previous := range loads {
 		for _, target := range targets {
-			if r.isWorthMoving(pair[0], target, volume.CapacityBytes) && !volume.HasServer(target.server.Name) && keepsFailureDomains(previous, kept, target.server) &&
-				previous.isReplicaComplete(volume.ID) && kept.isReplicaComplete(volume.ID) {
-				return rebalanceMove{pendingMove{volume: volume, previous: previous, kept: kept, reason: moveForRebalance}, target.server}, true
+			if !r.isWorthMoving(previous, target, volume.CapacityBytes) || volume.HasServer(target.server.Name) {
+				continue
+			}
+			replicas := r.view.getReplicas(volume)
+			move := newMove(volume, replicas, previous.server, moveForRebalance)
+			if move.keepsFailureDomains(target.server) && replicas.areReplicasComplete(volume.ID) {
+				return rebalanceMove{move, target.server}, true
 			}
 		}
 	}
 	return rebalanceMove{}, false
 }
 
-func keepsFailureDomains(previous, kept, target *serverState) bool {
-	return target.Host != kept.Host && (target.Zone != kept.Zone || previous.Zone == kept.Zone)
+// keepsFailureDomains reports whether the replicas are on at least as many hosts and zones after the move to target.
+func (m pendingMove) keepsFailureDomains(target *serverState) bool {
+	return !m.kept.hasHost(target.Host) && (!m.kept.hasZone(target.Zone) || m.kept.hasZone(m.previous.Zone))
 }
 
 func (r *rebalancer) isWorthMoving(previous, target *serverLoad, volumeBytes int64) bool {

@@ -134,18 +134,37 @@ func (s *storageManager) checkDiskChange(current *clustermap.Map, claim *control
 			controllerrpc.ErrRejected, listed.GetPeer())
 	}
 	for index := range current.Volumes {
-		volume := &current.Volumes[index]
-		if first, second := view.getReplicas(volume); volume.FormerServer == name && !first.hasOwnCopy(volume) && !second.hasOwnCopy(volume) {
-			return fmt.Errorf("%w: data_dir is empty or was rolled back, and its current disk may hold the only copy of volume %d; mount that disk, or run 'tenure drain %s --lost' if the disks of those servers are lost",
-				controllerrpc.ErrDeferred, volume.ID, strings.Join(view.listUnreadNames(volume), " "))
+		if err := view.checkEmptyDisk(&current.Volumes[index], name); err != nil {
+			return err
 		}
-		if !volume.HasServer(name) {
-			continue
+	}
+	return nil
+}
+
+// checkEmptyDisk returns controllerrpc.ErrDeferred if the present disk of the server named name may hold the last copy of records of volume.
+func (v storageView) checkEmptyDisk(volume *clustermap.Volume, name string) error {
+	if !volume.RefersTo(name) {
+		return nil
+	}
+	others := v.getReplicas(volume).omitServer(v.byName[name])
+	if others.matchesAny(func(other *serverState) bool { return other.hasOwnCopy(volume) }) {
+		return nil
+	}
+	if volume.HasFormerServer(name) {
+		return fmt.Errorf("%w: data_dir is empty or was rolled back, and its current disk may hold the only copy of volume %d; "+
+			"mount that disk, or run 'tenure drain %s --lost' if the disks of those servers are lost",
+			controllerrpc.ErrDeferred, volume.ID, strings.Join(v.listUnreadNames(volume), " "))
+	}
+	if undeclared := others.filterServers(func(other *serverState) bool { return !other.Lost }).listNames(); len(undeclared) > 0 {
+		const prefix = "data_dir is empty or was rolled back"
+		if len(undeclared) == 1 {
+			return fmt.Errorf("%w: %s, and %s has no complete copy of volume %d either; "+
+				"mount the current disk of either server, or run 'tenure drain %s %s --lost' if both are lost",
+				controllerrpc.ErrDeferred, prefix, undeclared[0], volume.ID, name, undeclared[0])
 		}
-		if partner := view.byName[volume.GetPartner(name)]; !partner.Lost && !partner.hasOwnCopy(volume) {
-			return fmt.Errorf("%w: data_dir is empty or was rolled back, and %s has no complete copy of volume %d either; mount the current disk of either server, or run 'tenure drain %s %s --lost' if both are lost",
-				controllerrpc.ErrDeferred, partner.Name, volume.ID, name, partner.Name)
-		}
+		return fmt.Errorf("%w: %s, and %s have no complete copy of volume %d either; "+
+			"mount the current disk of one of these servers, or run 'tenure drain %s %s --lost' if all are lost",
+			controllerrpc.ErrDeferred, prefix, strings.Join(undeclared, " and "), volume.ID, name, strings.Join(undeclared, " "))
 	}
 	return nil
 }
@@ -158,7 +177,8 @@ func (s *serverState) hasOwnCopy(volume *clustermap.Volume) bool {
 // mayNeedReplacedDisk reports whether an earlier disk of the stopped server name may hold the last reachable copy of records of volume.
 // The map does not record every such disk: a replacement has caught up without it, and a lost volume lists only its new, empty replicas.
 func (v storageView) mayNeedReplacedDisk(volume *clustermap.Volume, name string) bool {
-	return volume.Lost || volume.FormerServer == name || volume.HasServer(name) && !v.byName[volume.GetPartner(name)].isReplicaComplete(volume.ID)
+	return volume.Lost || volume.HasFormerServer(name) ||
+		volume.HasServer(name) && !v.getReplicas(volume).omitServer(v.byName[name]).hasCompleteReplica(volume.ID)
 }
 
 // diskReport is the version that the disk of one boot has recorded.

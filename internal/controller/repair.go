@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -45,7 +46,7 @@ type copyJob struct {
 // shown yet. A replica that a status omits counts as complete, so the copy is not published until then.
 func (j *copyJob) isAheadOfPoll(current *clustermap.Map, view storageView) bool {
 	volume, target := current.FindVolume(j.volume.ID), view.byName[j.target.Name]
-	return j.progress.Partial && volume != nil && *volume == j.volume && target != nil &&
+	return j.progress.Partial && volume != nil && volume.Equal(&j.volume) && target != nil &&
 		target.isReplicaComplete(j.volume.ID) && view.now-j.progressAt < maxPollWait
 }
 
@@ -156,10 +157,13 @@ func (r *repairer) startCopies(ctx context.Context, current *clustermap.Map, pol
 		return !server.isHealthy() || server.Draining || server.failedPollCount > 0
 	})
 	for _, move := range moves {
-		source := policy.selectSource(move)
-		if source == nil || r.jobs[move.volume.ID] != nil || sourceCounts[source.Name] >= maxCopiesPerServer {
+		sources := move.listSources().filterServers(func(server *serverState) bool { return sourceCounts[server.Name] < maxCopiesPerServer })
+		if len(sources) == 0 || r.jobs[move.volume.ID] != nil {
 			continue
 		}
+		source := slices.MinFunc(sources, func(left, right *serverState) int {
+			return cmp.Compare(sourceCounts[left.Name], sourceCounts[right.Name])
+		})
 		// Another zone is preferred among the servers that accept the move, and is waited for while its servers are busy.
 		candidates := listPartners(slices.DeleteFunc(slices.Clone(targets), func(server *serverState) bool { return !move.acceptsTarget(server) }), move.kept)
 		candidates = slices.DeleteFunc(candidates, func(server *serverState) bool { return targetCounts[server.Name] >= maxCopiesPerServer })
@@ -188,7 +192,7 @@ func (r *repairer) startRebalance(ctx context.Context, current *clustermap.Map, 
 		}
 	}
 	for _, move := range planner.planMoves(current, func(id clustermap.VolumeID) bool { return r.jobs[id] != nil }) {
-		r.startCopy(ctx, current, move.pendingMove, move.kept, move.target)
+		r.startCopy(ctx, current, move.pendingMove, move.kept[0], move.target)
 	}
 }
 

@@ -39,8 +39,8 @@ func (c *cluster) requireCopiesOutside(excluded string, keys []string) {
 		address := c.getAddress(key)
 		volume := current.FindVolume(address.Volume)
 		require.False(c.t, volume.HasServer(excluded), "volume=%+v", volume)
-		require.NotEqual(c.t, current.FindStorageServer(volume.Servers[0]).Host, current.FindStorageServer(volume.Servers[1]).Host)
-		for _, name := range volume.Servers {
+		require.NotEqual(c.t, current.FindStorageServer(volume.Replicas[0].Server).Host, current.FindStorageServer(volume.Replicas[1].Server).Host)
+		for _, name := range volume.ListServers() {
 			require.True(c.t, c.devices[name].HasRecord(address), "server=%s %v", name, address)
 		}
 	}
@@ -136,7 +136,7 @@ func TestUnreadableRecordDoesNotStopTheRepairOfItsVolume(t *testing.T) {
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		c.writeObjects(60)
 		address := c.getAddress(c.written[0])
-		servers := c.getMap().FindVolume(address.Volume).Servers
+		servers := c.getMap().FindVolume(address.Volume).ListServers()
 		c.devices[servers[0]].SetUnreadable(address)
 		c.storage[servers[1]].LosePower()
 		c.waitUntilEmpty(servers[1], c.options.RepairDelay+10*time.Second)

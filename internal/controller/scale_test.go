@@ -34,7 +34,7 @@ func measureScale(c *cluster, processCount int) (result scaleResult) {
 	c.waitForMap(30*time.Second, "a storage server has no volume", func(current *clustermap.Map) bool {
 		used := map[string]bool{}
 		for _, volume := range current.Volumes {
-			used[volume.Servers[0]], used[volume.Servers[1]] = true, true
+			used[volume.Replicas[0].Server], used[volume.Replicas[1].Server] = true, true
 		}
 		return len(used) == size.storageCount
 	})

@@ -8,64 +8,91 @@ import (
 	"tenure/internal/controller/controllerrpc"
 )
 
+// storageReport accumulates the status of the servers and volumes of one view.
+type storageReport struct {
+	view    storageView
+	byName  map[string]*controllerrpc.StorageStatus
+	summary controllerrpc.VolumeSummary
+	// serverRiskCounts and hostRiskCounts count the volumes that have no complete, reachable copy outside a server, and outside a host.
+	serverRiskCounts, hostRiskCounts map[string]int
+	// spansZones is set if the servers are in several zones. zones is the result of listZonesWithSpace.
+	spansZones bool
+	zones      []string
+}
+
+// addReplicas counts the copies of volume.
+func (r *storageReport) addReplicas(volume *clustermap.Volume, replicas serverList) {
+	isCopy := func(server *serverState) bool { return server.countsAsCopy(volume.ID) }
+	for index, state := range replicas {
+		server := r.byName[state.Name]
+		server.VolumeCount++
+		server.OpenVolumeCount += countIf(volume.State == clustermap.VolumeOpen)
+		server.IncompleteVolumeCount += countIf(state.isHealthy() && !isCopy(state))
+		if !replicas.matchesAny(func(other *serverState) bool { return other != state && isCopy(other) }) {
+			r.serverRiskCounts[state.Name]++
+		}
+		if !replicas[:index].hasHost(state.Host) && !replicas.matchesAny(func(other *serverState) bool { return other.Host != state.Host && isCopy(other) }) {
+			r.hostRiskCounts[state.Host]++
+		}
+	}
+	copyCount := replicas.countHosts(isCopy)
+	r.summary.DegradedCount += countIf(copyCount > 0 && copyCount < len(replicas))
+	r.summary.UnavailableCount += countIf(copyCount == 0)
+	r.summary.SharedHostCount += countIf(replicas.sharesHost())
+	r.summary.DelayedCopyCount += countIf(replicas.matchesAny(func(server *serverState) bool { return r.byName[server.Name].RepairStartsIn > 0 }))
+	r.summary.DamagedCount += countIf(replicas.haveLostRecords(volume.ID))
+	isOpenWithRecords := volume.State == clustermap.VolumeOpen && replicas[0].reportsRecords(volume.ID)
+	r.summary.SharedZoneCount += countIf(r.spansZones && replicas.sharesZone() && (volume.State == clustermap.VolumeSealed || isOpenWithRecords))
+	r.summary.PendingCopyCount += countIf(isOpenWithRecords && canSpanZones(replicas, r.zones))
+}
+
+// addOtherHolders counts the servers that may hold records of volume which replicas lack. senders have yet to hand theirs over.
+func (r *storageReport) addOtherHolders(volume *clustermap.Volume, replicas, senders serverList) {
+	var unread serverList
+	if !replicas.hasCompleteReplica(volume.ID) {
+		unread = r.view.listUnreadHolders(volume)
+	} else if volume.Lost {
+		unread = r.view.findServers(volume.FormerServers)
+	}
+	for _, holder := range unread {
+		r.byName[holder.Name].UnreadVolumeCount++
+	}
+	for _, sender := range senders {
+		r.byName[sender.Name].HandoverCount++
+		r.byName[sender.Name].VolumeCount += countIf(!volume.RefersTo(sender.Name))
+		r.serverRiskCounts[sender.Name] += countIf(!volume.HasFormerServer(sender.Name) || !sender.isHealthy())
+		r.hostRiskCounts[sender.Host]++
+	}
+	for _, name := range volume.FormerServers {
+		r.byName[name].VolumeCount++
+		r.serverRiskCounts[name] += countIf(r.view.byName[name].isHealthy())
+	}
+	r.summary.UnmergedCount += countIf(volume.IsUnmerged())
+	r.summary.LostCount += countIf(volume.Lost)
+}
+
 // describeStorage returns the status of each storage server, and the totals over all volumes.
 func describeStorage(current *clustermap.Map, policy repairPolicy) ([]controllerrpc.StorageStatus, controllerrpc.VolumeSummary) {
 	view := policy.view
-	servers, byName := make([]controllerrpc.StorageStatus, len(view.servers)), make(map[string]*controllerrpc.StorageStatus, len(view.servers))
-	for index, state := range view.servers {
-		servers[index], byName[state.Name] = describeServer(state, policy), &servers[index]
+	report := &storageReport{
+		view: view, byName: make(map[string]*controllerrpc.StorageStatus, len(view.servers)), serverRiskCounts: map[string]int{}, hostRiskCounts: map[string]int{},
+		spansZones: slices.ContainsFunc(view.servers, func(server *serverState) bool { return server.Zone != view.servers[0].Zone }),
+		zones:      view.listZonesWithSpace(),
 	}
-	summary := controllerrpc.VolumeSummary{PendingCopyCount: len(policy.listPendingMoves(current))}
+	servers := make([]controllerrpc.StorageStatus, len(view.servers))
+	for index, state := range view.servers {
+		servers[index], report.byName[state.Name] = describeServer(state, policy), &servers[index]
+	}
+	summary := &report.summary
+	summary.PendingCopyCount = len(policy.listPendingMoves(current))
 	stateCounts := [...]*int{clustermap.VolumeOpen: &summary.OpenCount, clustermap.VolumeSealed: &summary.SealedCount, clustermap.VolumeCondemned: &summary.CondemnedCount}
-	// These count the volumes that have no complete, reachable copy outside a server, and outside a host.
-	serverRiskCounts, hostRiskCounts := map[string]int{}, map[string]int{}
-	spansZones := slices.ContainsFunc(view.servers, func(server *serverState) bool { return server.Zone != view.servers[0].Zone })
-	handovers, zones := view.listHandovers(current), view.listZonesWithSpace()
+	handovers := view.listHandovers(current)
 	for index := range current.Volumes {
 		volume := &current.Volumes[index]
 		*stateCounts[volume.State]++
-		first, second := view.getReplicas(volume)
-		sharesHost, copyCount := first.Host == second.Host, 0
-		for _, pair := range [2][2]*serverState{{first, second}, {second, first}} {
-			state, partner, server := pair[0], pair[1], byName[pair[0].Name]
-			server.VolumeCount++
-			server.OpenVolumeCount += countIf(volume.State == clustermap.VolumeOpen)
-			if state.countsAsCopy(volume.ID) {
-				copyCount++
-				continue
-			}
-			server.IncompleteVolumeCount += countIf(state.isHealthy())
-			serverRiskCounts[partner.Name]++
-			hostRiskCounts[partner.Host] += countIf(!sharesHost)
-		}
-		hostRiskCounts[first.Host] += countIf(sharesHost)
-		summary.SharedHostCount += countIf(sharesHost)
-		summary.DegradedCount += countIf(copyCount == 1 || copyCount == 2 && sharesHost)
-		summary.UnavailableCount += countIf(copyCount == 0)
-		summary.DelayedCopyCount += countIf(byName[first.Name].RepairStartsIn > 0 || byName[second.Name].RepairStartsIn > 0)
-		summary.LostCount += countIf(volume.Lost)
-		isOpenWithRecords := volume.State == clustermap.VolumeOpen && first.reportsRecords(volume.ID)
-		summary.SharedZoneCount += countIf(spansZones && first.Zone == second.Zone && (volume.State == clustermap.VolumeSealed || isOpenWithRecords))
-		summary.PendingCopyCount += countIf(isOpenWithRecords && canSpanZones(first, second, zones))
-		summary.DamagedCount += countIf(first.hasLostRecords(volume.ID) && second.hasLostRecords(volume.ID))
-		if !first.isReplicaComplete(volume.ID) && !second.isReplicaComplete(volume.ID) {
-			for _, holder := range view.listUnreadHolders(volume) {
-				byName[holder.Name].UnreadVolumeCount++
-			}
-		} else if volume.Lost && volume.FormerServer != "" {
-			byName[volume.FormerServer].UnreadVolumeCount++
-		}
-		for _, sender := range handovers[volume.ID] {
-			byName[sender.Name].HandoverCount++
-			byName[sender.Name].VolumeCount += countIf(!volume.RefersTo(sender.Name))
-			serverRiskCounts[sender.Name] += countIf(sender.Name != volume.FormerServer || !sender.isHealthy())
-			hostRiskCounts[sender.Host]++
-		}
-		if volume.FormerServer != "" {
-			summary.UnmergedCount++
-			byName[volume.FormerServer].VolumeCount++
-			serverRiskCounts[volume.FormerServer] += countIf(view.byName[volume.FormerServer].isHealthy())
-		}
+		replicas := view.getReplicas(volume)
+		report.addReplicas(volume, replicas)
+		report.addOtherHolders(volume, replicas, handovers[volume.ID])
 	}
 	writable := selectWritable(current, view)
 	for index, state := range view.servers {
@@ -77,10 +104,10 @@ func describeStorage(current *clustermap.Map, policy repairPolicy) ([]controller
 			}
 			servers[index].VolumeCount = max(servers[index].VolumeCount, reportedCount)
 		}
-		servers[index].StopRisk = findStopRisk(writable, serverRiskCounts[state.Name], func(other *serverState) bool { return other == state })
-		servers[index].HostStopRisk = findStopRisk(writable, hostRiskCounts[state.Host], func(other *serverState) bool { return other.Host == state.Host })
+		servers[index].StopRisk = findStopRisk(writable, report.serverRiskCounts[state.Name], func(other *serverState) bool { return other == state })
+		servers[index].HostStopRisk = findStopRisk(writable, report.hostRiskCounts[state.Host], func(other *serverState) bool { return other.Host == state.Host })
 	}
-	return servers, summary
+	return servers, *summary
 }
 
 func countIf(condition bool) int {

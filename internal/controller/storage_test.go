@@ -54,7 +54,8 @@ func TestLostStorageServerIsRepairedAfterTheDelay(t *testing.T) {
 		require.Zero(t, lost.OpenVolumeCount)
 		require.Positive(t, lost.VolumeCount, "repair must wait for the delay")
 		require.Equal(t, lost.VolumeCount, status.Volumes.DegradedCount)
-		partner := c.getMap().Volumes[slices.IndexFunc(c.newest.Volumes, func(volume clustermap.Volume) bool { return volume.HasServer("storage-0") })].GetPartner("storage-0")
+		volume := c.getMap().Volumes[slices.IndexFunc(c.newest.Volumes, func(volume clustermap.Volume) bool { return volume.HasServer("storage-0") })]
+		partner := slices.DeleteFunc(volume.ListServers(), func(name string) bool { return name == "storage-0" })[0]
 		require.NotEmpty(t, findStorageStatus(status, partner).StopRisk)
 
 		c.metadata[c.findMember(true)].Crash()

@@ -113,7 +113,3 @@ type storageView struct {
 	// usable lists the servers that accept volumes.
 	usable []*serverState
 }
-
-func (v storageView) getReplicas(volume *clustermap.Volume) (first, second *serverState) {
-	return v.byName[volume.Servers[0]], v.byName[volume.Servers[1]]
-}

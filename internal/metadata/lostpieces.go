@@ -45,7 +45,7 @@ func (t *transaction) checkPiecesSurvive(pieces []object.Piece) error {
 func listPieceChecks(current *clustermap.Map, pieces []object.Piece) (checks []pieceCheck) {
 	isChecked := map[clustermap.VolumeID]bool{}
 	for _, piece := range pieces {
-		if volume := current.FindVolume(piece.Volume); volume != nil && (volume.Lost || volume.FormerServer != "") {
+		if volume := current.FindVolume(piece.Volume); volume != nil && (volume.Lost || volume.IsUnmerged()) {
 			checks = append(checks, pieceCheck{piece, piece.Length})
 		} else if !isChecked[piece.Volume] {
 			checks, isChecked[piece.Volume] = append(checks, pieceCheck{piece, 1}), true

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -80,11 +81,11 @@ func (m *mapChecker) checkSuccessor(next *clustermap.Map) error {
 			s.CountFault("reached: volume deleted")
 		case after.State < before.State:
 			return fmt.Errorf("R18: volume went from %+v to %+v", before, *after)
-		case after.FormerServer != "" && before.FormerServer == "":
+		case len(after.FormerServers) > len(before.FormerServers):
 			s.CountFault("reached: partial copy")
-		case after.FormerServer == "" && before.FormerServer != "":
+		case len(after.FormerServers) < len(before.FormerServers):
 			s.CountFault("reached: former server released")
-		case after.Servers != before.Servers:
+		case !slices.Equal(after.ListServers(), before.ListServers()):
 			s.CountFault("reached: volume copied")
 		}
 	}

@@ -183,8 +183,13 @@ func (c *client) checkKey(key string) error {
 		}
 		for _, piece := range version.Pieces {
 			copies, err := gateway.Data.VerifyPiece(piece)
-			if err = errors.Join(err, copies[0].Err, copies[1].Err); err != nil {
-				return fmt.Errorf("piece %+v on %s and %s: %w", piece, copies[0].Server, copies[1].Server, err)
+			for _, status := range copies {
+				if status.Err != nil {
+					err = errors.Join(err, fmt.Errorf("on %s: %w", status.Server, status.Err))
+				}
+			}
+			if err != nil {
+				return fmt.Errorf("piece %+v: %w", piece, err)
 			}
 		}
 		return nil

@@ -70,7 +70,7 @@ func (c *cluster) checkShardsOpened() error {
 func (c *cluster) checkServersHaveVolumes() error {
 	hasVolume := map[string]bool{}
 	for _, volume := range c.maps.latest.Volumes {
-		hasVolume[volume.Servers[0]], hasVolume[volume.Servers[1]] = true, true
+		hasVolume[volume.Replicas[0].Server], hasVolume[volume.Replicas[1].Server] = true, true
 	}
 	if serverCount := len(c.listNodes(roleStorage)); len(hasVolume) != serverCount {
 		return fmt.Errorf("%d of %d storage servers have a volume", len(hasVolume), serverCount)

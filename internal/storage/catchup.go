@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
@@ -138,7 +139,7 @@ func (r *replicator) mergeReplicas(v *volume, peers []rpc.Peer) peerErrors {
 	return failures
 }
 
-// measureVolume learns from the partner how much space the catch-up of v will need.
+// measureVolume learns from another replica how much space the catch-up of v will need.
 func (r *replicator) measureVolume(v *volume) error {
 	peers := r.listSources(v, "")
 	if len(peers) == 0 {
@@ -151,7 +152,7 @@ func (r *replicator) measureVolume(v *volume) error {
 	return err
 }
 
-// catchUpVolume gives a listed replica the records that only its partner or the volume's former server has.
+// catchUpVolume gives a listed replica the records that only the other replicas or the former servers have.
 func (r *replicator) catchUpVolume(v *volume) error {
 	peers := r.listSources(v, "")
 	if failures := r.mergeReplicas(v, peers); len(failures) > 0 {
@@ -174,12 +175,16 @@ func (r *replicator) listSources(v *volume, first string) []rpc.Peer {
 	return peers
 }
 
-// recordPeerErrors notes whether v lacks only what the volume's former server may have, and returns the errors.
+// recordPeerErrors notes whether v lacks only what the volume's former servers may have, and returns the errors.
 func (r *replicator) recordPeerErrors(v *volume, peers []rpc.Peer, failures peerErrors) error {
 	r.table.mutex.Lock()
 	defer r.table.mutex.Unlock()
-	if v.listed && v.entry.FormerServer != "" && len(peers) > 0 && peers[0].Name == v.entry.GetPartner(r.table.name) && failures.hasAnswered(peers[0].Name) {
-		v.matchesPartner = true
+	isUnread := func(replica clustermap.Replica) bool {
+		wasAsked := slices.ContainsFunc(peers, func(peer rpc.Peer) bool { return peer.Name == replica.Server })
+		return replica.Server != r.table.name && (!wasAsked || !failures.hasAnswered(replica.Server))
+	}
+	if v.listed && v.entry.IsUnmerged() && !slices.ContainsFunc(v.entry.Replicas, isUnread) {
+		v.matchesReplicas = true
 	}
 	return failures.getError()
 }
@@ -195,5 +200,5 @@ func (r *replicator) reportLostRecords(v *volume, lost record.Set) {
 	r.table.markMissing(v, lost)
 	v.lost.AddAll(lost)
 	r.table.statistics.LostRecordCount += uint64(lost.GetCount())
-	r.logger.Error("records are invalid on both replicas", "volume", v.id, "record_count", lost.GetCount(), "first", lost[0].GetAddress(v.id))
+	r.logger.Error("records are invalid on every replica", "volume", v.id, "record_count", lost.GetCount(), "first", lost[0].GetAddress(v.id))
 }

@@ -6,15 +6,15 @@
 //   - An append is acknowledged only after its records are synced (P1).
 //   - Only a volume that was allocated after this process registered
 //     accepts appends. A seal therefore needs no durable state: a restart seals everything (R18).
-//   - A replica is caught up if it lists every record that both replicas
+//   - A replica is caught up if it lists every record that all replicas
 //     acknowledged. A copy is caught up if its source was, or if it has merged every server that may hold records.
 //   - A listed record that the replica does not hold intact is marked as damaged, in the catalog
 //     too, until a read from the disk has verified it. An error or a missing file is never an empty answer (R33).
 //   - A catalog is written only for a replica that is sealed and caught up. No
 //     append can be acknowledged afterwards, so the catalog proves completeness even on an old disk.
 //   - A replica is deleted only when a published map drops the volume, or has
-//     changed the volume since giving it to this server and names it neither as a replica nor as the former server.
-//     In the second case, both listed replicas first receive every record that they do not hold intact (R23).
+//     changed the volume since giving it to this server and names it neither as a replica nor as a former server.
+//     In the second case, all listed replicas first receive every record that they do not hold intact (R23).
 //
 // # The path of a write
 //

@@ -2,7 +2,6 @@ package storage_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -89,7 +88,7 @@ func injectRandomFault(c *extenttest.Cluster, snapshots []storagetest.Snapshot) 
 func moveRandomReplica(c *extenttest.Cluster, target *extenttest.Server) {
 	volumes := c.Maps.GetMap().Volumes
 	volume := volumes[len(volumes)-1-c.GetRandom().IntN(min(len(volumes), 4))]
-	if slices.Contains(volume.Servers[:], target.Name) {
+	if volume.HasServer(target.Name) {
 		return
 	}
 	if volume.State == clustermap.VolumeOpen {

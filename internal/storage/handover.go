@@ -37,7 +37,7 @@ func (r *replicator) handOverVolume(v *volume) error {
 	if entry == nil {
 		return nil
 	}
-	// unique holds the records that neither listed replica holds intact, and unreadable those that the disk failed to read.
+	// unique holds the records that no listed replica holds intact, and unreadable those that the disk failed to read.
 	unique, unreadable := held, record.Set(nil)
 	for _, peer := range slices.DeleteFunc(peers, func(peer rpc.Peer) bool { return len(held) == 0 || !entry.HasServer(peer.Name) }) {
 		reply, err := r.sealPeer(v, peer)

@@ -67,7 +67,7 @@ type Statistics struct {
 	TransferredBytes    uint64 // Received by copies, catch-up and repair.
 	ScrubbedBytes       uint64
 	RepairedRecordCount uint64
-	LostRecordCount     uint64 // Records found invalid on both replicas, once for each discovery.
+	LostRecordCount     uint64 // Records found invalid on every replica, once for each discovery.
 
 	// Gauges.
 	Volumes           int64

@@ -25,7 +25,7 @@ func waitUntilCaughtUp(c *extenttest.Cluster) {
 }
 
 func replaceServer(c *extenttest.Cluster, volume clustermap.VolumeID, replicaIndex int, target *extenttest.Server) {
-	c.ChangeVolume(volume, func(entry *clustermap.Volume) { entry.Servers[replicaIndex] = target.Name })
+	c.ChangeVolume(volume, func(entry *clustermap.Volume) { entry.Replicas[replicaIndex].Server = target.Name })
 }
 
 func TestRestartSealsBothReplicasAndCatchesUp(t *testing.T) {

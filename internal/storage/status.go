@@ -41,7 +41,7 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 			status.Volumes = append(status.Volumes, storagerpc.VolumeStatus{
 				ID: v.id, UsedBytes: v.usedBytes, Full: v.usedBytes >= v.entry.CapacityBytes,
 				Sealed: v.sealed, CaughtUp: v.caughtUp, Damaged: isDamaged, Unlisted: !v.listed, MayBeCollected: mayBeCollected,
-				AwaitsFormerServer: v.matchesPartner && v.entry.FormerServer != "" && !v.hasLocalFault,
+				AwaitsFormerServer: v.matchesReplicas && v.entry.IsUnmerged() && !v.hasLocalFault,
 				HasLostRecords:     len(v.lost) > 0 && !v.entry.Lost, Unrepairable: v.hasLocalFault && (!v.caughtUp || isDamaged),
 				IncompleteFor: v.incompleteFor,
 			})
@@ -60,7 +60,7 @@ func (s *Server) GetStatistics() Statistics {
 	for _, v := range s.table.volumes {
 		statistics.UsedBytes += v.usedBytes
 		statistics.ScrubAge = max(statistics.ScrubAge, now-v.verifiedAt)
-		if v.listed && !v.caughtUp && (!v.matchesPartner || v.entry.FormerServer == "") {
+		if v.listed && !v.caughtUp && (!v.matchesReplicas || !v.entry.IsUnmerged()) {
 			statistics.CatchingUpVolumes++
 		}
 		if v.entry != nil && v.isDamaged() {

@@ -115,7 +115,7 @@ func (t *replicaTable) updateVolumes(next *clustermap.Map) {
 	}
 	for index := range next.Volumes {
 		entry := &next.Volumes[index]
-		if entry.Servers[0] != t.name && entry.Servers[1] != t.name {
+		if !entry.HasServer(t.name) {
 			continue
 		}
 		_, isStored := t.searchVolumes(entry.ID) // A replica that precedes its volume is from another history (R32).
@@ -144,8 +144,8 @@ func (t *replicaTable) isMoved(v *volume) bool {
 }
 
 // isAssigned reports whether the replica is on a disk that was given the volume (R23). A
-// replacement of that disk lacks records without any sign of it. Two replacements therefore
-// prove nothing to each other, until an operator has declared both replaced disks lost and a map has assigned them the volume.
+// replacement of that disk lacks records without any sign of it. Replacements therefore
+// prove nothing to each other, until an operator has declared the replaced disks lost and a map has assigned them the volume.
 func (t *replicaTable) isAssigned(v *volume) bool {
 	self := t.clusterMap.FindStorageServer(t.name)
 	if !v.listed {
@@ -156,16 +156,16 @@ func (t *replicaTable) isAssigned(v *volume) bool {
 
 // isFormerServer reports whether entry, which may be nil, tells this server to keep a replaced replica (R27).
 func (t *replicaTable) isFormerServer(entry *clustermap.Volume) bool {
-	return entry != nil && entry.FormerServer == t.name
+	return entry != nil && entry.HasFormerServer(t.name)
 }
 
-// listPeers returns the other servers that hold the volume's replicas.
+// listPeers returns the other servers that hold the volume's replicas, followed by its former servers.
 func (t *replicaTable) listPeers(v *volume) []rpc.Peer {
 	if v.entry == nil {
 		return nil
 	}
 	var peers []rpc.Peer
-	for _, name := range [...]string{v.entry.Servers[0], v.entry.Servers[1], v.entry.FormerServer} {
+	for _, name := range append(v.entry.ListServers(), v.entry.FormerServers...) {
 		if server := t.clusterMap.FindStorageServer(name); server != nil && name != t.name {
 			peers = append(peers, server.GetPeer())
 		}
@@ -185,7 +185,7 @@ func (t *replicaTable) markDamaged(v *volume, invalid record.Set) {
 	if added := invalid.Intersect(v.stored).Subtract(v.damaged); len(added) > 0 {
 		t.logger.Warn("stored records are missing or corrupt", "volume", v.id, "record_count", added.GetCount())
 		v.damaged.AddAll(added)
-		v.matchesPartner, v.catalogSaved = false, false
+		v.matchesReplicas, v.catalogSaved = false, false
 		t.maintenanceWake.Notify()
 	}
 }

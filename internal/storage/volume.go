@@ -24,7 +24,7 @@ type volume struct {
 	listed bool
 	// assignedAt is the highest ChangedAt under which this server was listed or was asked to copy.
 	assignedAt clustermap.Version
-	// handedOverAt is the latest ChangedAt under which both listed replicas had every record of this one.
+	// handedOverAt is the latest ChangedAt under which all listed replicas had every record of this one.
 	handedOverAt clustermap.Version
 	// openAt is when the replica last saw the volume open in its map.
 	openAt time.Duration
@@ -37,8 +37,8 @@ type volume struct {
 	hasCatalogError bool
 	// hasJustSavedDamage is set if the last task that maintenance has started was the save for hasUnsavedDamage.
 	hasJustSavedDamage bool
-	// matchesPartner is set once the replica has all that its partner can read, although it awaits the former server.
-	matchesPartner bool
+	// matchesReplicas is set once the replica has all that the other listed replicas can read, although it awaits a former server.
+	matchesReplicas bool
 	// verifiedAt is when the last complete scrub of the replica started, or else when the replica was created or scanned.
 	verifiedAt time.Duration
 	// incompleteFor is how long the replica has been listed, and damaged or not caught up, as of the last round of maintenance.
@@ -111,5 +111,5 @@ func (v *volume) hasUnsavedDamage() bool {
 
 // hasLostRecords reports whether no server can supply some of the invalid records, except one that is declared lost (R2).
 func (v *volume) hasLostRecords(invalid record.Set) bool {
-	return v.listed && v.entry.Lost && v.entry.FormerServer == "" && v.caughtUp && len(invalid.Subtract(v.stored.Subtract(v.lost))) > 0
+	return v.listed && v.entry.Lost && !v.entry.IsUnmerged() && v.caughtUp && len(invalid.Subtract(v.stored.Subtract(v.lost))) > 0
 }

@@ -20,7 +20,7 @@ func TestOnlyACaughtUpReplicaOfALostVolumeReportsALoss(t *testing.T) {
 		"their repair is pending":         {func(v *volume) { v.stored = invalid }, false},
 		"the replica is catching up":      {func(v *volume) { v.caughtUp = false }, false},
 		"the replica has moved":           {func(v *volume) { v.listed = false }, false},
-		"a former server may hold them":   {func(v *volume) { v.entry.FormerServer = "storage-3" }, false},
+		"a former server may hold them":   {func(v *volume) { v.entry.FormerServers = []string{"storage-3"} }, false},
 		"no server is declared lost":      {func(v *volume) { v.entry.Lost = false }, false},
 	} {
 		replica := &volume{entry: &clustermap.Volume{Lost: true}, listed: true, caughtUp: true}

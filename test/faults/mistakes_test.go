@@ -210,7 +210,7 @@ func runHostLabelChange(f *fixture, victim *process) {
 	f.WaitForMap(func(current *clustermap.Map) bool {
 		index := slices.IndexFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.HasServer(victim.Name) })
 		if index >= 0 {
-			servers := current.Volumes[index].Servers
+			servers := current.Volumes[index].ListServers()
 			partner = f.FindProcess(servers[1-slices.Index(servers[:], victim.Name)])
 		}
 		return index >= 0
@@ -219,7 +219,7 @@ func runHostLabelChange(f *fixture, victim *process) {
 	moved := f.startVariant(victim, func(_ *config.Config, node *config.Node) { node.Host = partner.Host })
 	f.WaitForMap(func(current *clustermap.Map) bool {
 		return current.FindStorageServer(victim.Name).Host == partner.Host && !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
-			return current.FindStorageServer(volume.Servers[0]).Host == current.FindStorageServer(volume.Servers[1]).Host
+			return current.FindStorageServer(volume.Replicas[0].Server).Host == current.FindStorageServer(volume.Replicas[1].Server).Host
 		})
 	})
 	f.holdLoad()

@@ -36,7 +36,10 @@ var storedTypes = []string{
 
 // migratedLocations has each change of a stored type that is more than an addition, as "format/location" for each recorded format before
 // the change. The value names the test that opens bytes of that format.
-var migratedLocations = map[string]string{}
+var migratedLocations = map[string]string{
+	"6/clustermap.Volume.Servers": "TestVolumesOfEarlierFormatsKeepTheirMeaning",
+	"6/clustermap.Volume.Disks":   "TestVolumesOfEarlierFormatsKeepTheirMeaning",
+}
 
 // release is the record of one release in testdata.
 type release struct {

@@ -49,6 +49,7 @@ var lengthLimits = map[string]int{
 	"Pieces": maxPieceCount, "Parts": maxPartCount, "ListEntries": maxPartCount, "Page.Entries": maxPartCount,
 	"Cursor": 4096, "Ranges": 1 << 18, "Reply.Object": backend.MaxValueBytes, "Record.Value": backend.MaxValueBytes,
 	"GetReply.Value": backend.MaxValueBytes, "Body.Pieces": maxPartCount, "Body.Bytes": 4 << 20,
+	"Volume.Replicas": clustermap.MaxReplicaCount, "Volume.FormerServers": clustermap.MaxReplicaCount - 1,
 }
 
 // listMessages returns the types that are tested directly. The types of their fields are tested through them.

@@ -53,6 +53,7 @@ func readSourceSchemas(t *testing.T) schemaSet {
 		}
 		return nil
 	}))
+	schemas["clustermap.Volume"] = schemas["clustermap.encodedVolume"] // The codec of a Volume converts it to that type.
 	return schemas
 }
 

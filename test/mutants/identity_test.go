@@ -13,9 +13,10 @@ func init() {
 			setTest("internal/storage", "TestTwoReplacementDisksNeverCatchUpFromEachOther"),
 		newMutant(23, "a moved replica is deleted without a handover", "storage/table.go", " && v.handedOverAt == v.entry.ChangedAt", "").
 			setTest("internal/storage", "TestMovedReplicaIsDeletedOnlyAfterBothReplicasHaveItsRecords"),
-		newMutant(23, "an empty disk replaces the last copy", "controller/registration.go", "; !partner.Lost && ", "; false && !partner.Lost && ").
+		newMutant(23, "an empty disk replaces the last copy", "controller/registration.go", "; len(undeclared) > 0 {", "; len(undeclared) < 0 {").
 			setTest("internal/controller", "TestRegistrationRefusesWrongDisks"),
-		newMutant(27, "an empty disk replaces a former server's last copy", "controller/registration.go", "volume.FormerServer == name && !first", "false && !first").
+		newMutant(27, "an empty disk replaces a former server's last copy", "controller/registration.go",
+			"if volume.HasFormerServer(name) {", "if volume.HasFormerServer(name) {\nreturn nil\n}\nif false {").
 			setTest("internal/controller", "TestSecondMissingDiskWaitsAfterItsReplicasHaveMoved"),
 		newMutant(23, "a replaced disk regains its name", "controller/registration.go", "if !current.Includes(claim.DiskPosition) || ", "if true || ").
 			setTest("internal/controller", "TestRegistrationRefusesWrongDisks"),

@@ -142,7 +142,7 @@ func listDataMutants() []mutant {
 		zeros := buffer.Wrap(make([]byte, record.Size))
 		record.PutChecksums(zeros.Bytes, address)
 		if volume := c.appender.watcher.GetMap().FindVolume(piece.Volume); volume != nil {
-			for _, name := range volume.Servers {
+			for _, name := range volume.ListServers() {
 				_, _ = storagerpc.Append.Call(c.appender.endpoint, rpc.Peer{Name: name, Address: name}, time.Second, &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: zeros}, Address: address})
 			}
 		}
@@ -157,7 +157,7 @@ func listDataMutants() []mutant {
 			setTest("internal/storage", "TestSealWaitsForAppendsInProgress"),
 		newMutant(18, "a replica accepts appends after its partner has sealed it", "storage/catchup.go", "		v.sealed = true\n", "").
 			setTest("internal/storage", "TestRestartSealsBothReplicasAndCatchesUp"),
-		newMutant(18, "one synced copy acknowledges an append", "storage/extent/upload.go", "!answered.failed && !answered.pending[1-index]", "!answered.failed"),
+		newMutant(18, "one synced copy acknowledges an append", "storage/extent/upload.go", "!answered.failed && !answered.hasPendingCall()", "!answered.failed"),
 		newMutant(19, "an owner accepts pointers into a condemned volume", "metadata/write.go",
 			"volume == nil || volume.State == clustermap.VolumeCondemned", "volume == nil").
 			setTest("internal/gateway", "TestBodyInCondemnedVolumeIsUploadedAgain"),

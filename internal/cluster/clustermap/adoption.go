@@ -32,10 +32,8 @@ func (d *Draft) AdoptVolumes(holders VolumeHolders) {
 		}
 		servers := slices.SortedStableFunc(slices.Values(d.StorageServers), func(left, right StorageServer) int { return cmp.Compare(rankServer(left), rankServer(right)) })
 		if second := slices.IndexFunc(servers, func(server StorageServer) bool { return server.Host != servers[0].Host }); second >= 0 {
-			d.putVolume(Volume{
-				ID: id, State: VolumeSealed, Class: ClassStable, CapacityBytes: capacityBytes,
-				Servers: [2]string{servers[0].Name, servers[second].Name}, Disks: [2]DiskID{servers[0].DiskID, servers[second].DiskID},
-			})
+			replicas := AssignReplicas([]StorageServer{servers[0], servers[second]})
+			d.putVolume(Volume{ID: id, State: VolumeSealed, Class: ClassStable, CapacityBytes: capacityBytes, Replicas: replicas})
 		}
 	}
 }

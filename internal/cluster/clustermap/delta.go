@@ -24,7 +24,7 @@ func ComputeDelta(previous, next *Map) Delta {
 	}
 	delta.Members, delta.RemovedMembers = diffSorted(previous.Members, next.Members, getMemberKey, isEqual)
 	delta.StorageServers, delta.RemovedStorageServers = diffSorted(previous.StorageServers, next.StorageServers, getStorageServerKey, isEqual)
-	delta.Volumes, delta.RemovedVolumes = diffSorted(previous.Volumes, next.Volumes, getVolumeKey, isEqual)
+	delta.Volumes, delta.RemovedVolumes = diffSorted(previous.Volumes, next.Volumes, getVolumeKey, (*Volume).Equal)
 	delta.Buckets, delta.RemovedBuckets = diffSorted(previous.Buckets, next.Buckets, getBucketKey, isDeepEqual)
 	delta.AccessKeys, delta.RemovedAccessKeys = diffSorted(previous.AccessKeys, next.AccessKeys, getAccessKeyKey, isDeepEqual)
 	delta.SealedLogs, delta.RemovedSealedLogs = diffSorted(previous.SealedLogs, next.SealedLogs, getIdentityKey, isEqual)

@@ -4,7 +4,8 @@ package clustermap
 import "time"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Request Volume Outcome Shard Source Term LogSeal FormerDisk
+//msgp:vartuple Request Outcome Shard Source Term LogSeal FormerDisk
+//msgp:ignore Volume
 //msgp:limit arrays:1048576 maps:65536
 
 // Version numbers published maps. Versions increase, and may have gaps.
@@ -244,22 +245,21 @@ const (
 	ClassCount    = ClassExpiring + 4
 )
 
-// Volume is a set of extents that is stored on two storage servers.
+// Volume is a set of extents that is stored on each of its replicas.
+// Successive maps share the elements of Replicas and FormerServers, so a change of either list must replace it by a new one.
 type Volume struct {
 	ID    VolumeID
 	State VolumeState
 	Class VolumeClass
-	// Servers holds the names of the two replicas.
-	Servers       [2]string
-	CapacityBytes int64
-	// ChangedAt is the version of the map that last changed State, Servers or FormerServer.
-	ChangedAt Version
-	// FormerServer is empty, or names a replaced server that may hold records which both replicas lack (R27).
-	FormerServer string
-	// Disks holds, for each of Servers, the disk that was assigned the replica. Any other disk starts without its records.
-	Disks [2]DiskID
 	// Lost is set once a server was declared lost that may have held the only copy of some records (R2). The volume is then condemned.
 	Lost bool
+	// Replicas has MinReplicaCount to MaxReplicaCount elements, on different servers. An append needs the acknowledgement of each (R18).
+	Replicas []Replica
+	// FormerServers names the replaced servers that may hold records which all replicas lack (R27).
+	FormerServers []string
+	CapacityBytes int64
+	// ChangedAt is the version of the map that last changed State, Replicas or FormerServers.
+	ChangedAt Version
 	// StateSince is when State last changed, or 0 if that was in a map of format 2 or earlier.
 	StateSince ClusterTime
 }

@@ -140,8 +140,8 @@ func TestReplicaMovesOnlyIfTheVolumeIsUnchanged(t *testing.T) {
 		for index := range 6 {
 			draft.RegisterStorageServer(clustermap.StorageServer{Node: newNode(index)}, 0)
 		}
-		draft.AddVolume(clustermap.ClassStable, [2]string{"node-0", "node-1"}, 1)
-		draft.AddVolume(clustermap.ClassStable, [2]string{"node-0", "node-2"}, 1)
+		draft.AddVolume(clustermap.ClassStable, []string{"node-0", "node-1"}, 1)
+		draft.AddVolume(clustermap.ClassStable, []string{"node-0", "node-2"}, 1)
 	})
 	require.Len(t, open.Volumes, 1, "node-0 and node-1 share a host")
 	require.False(t, clustermap.NewDraft(open).ReplaceReplica(open.Volumes[0], "node-2", "node-4"))
@@ -152,7 +152,7 @@ func TestReplicaMovesOnlyIfTheVolumeIsUnchanged(t *testing.T) {
 	draft := clustermap.NewDraft(sealed)
 	require.False(t, draft.ReplaceReplica(sealed.Volumes[0], "node-2", "node-1"))
 	require.True(t, draft.ReplaceReplica(sealed.Volumes[0], "node-2", "node-4"))
-	require.Equal(t, [2]string{"node-0", "node-4"}, draft.Volumes[0].Servers)
+	require.Equal(t, []string{"node-0", "node-4"}, draft.Volumes[0].ListServers())
 	require.Equal(t, draft.Version, draft.Volumes[0].ChangedAt)
 }
 
@@ -176,13 +176,13 @@ func applyRandomTransition(t *rapid.T, draft *clustermap.Draft, history []*clust
 		},
 		func() { draft.DeclareLost(node.Name) },
 		func() { draft.RemoveStorageServer(node.Name, draft.Version) },
-		func() { draft.AddVolume(clustermap.ClassStable, [2]string{node.Name, newNode(other).Name}, 1) },
+		func() { draft.AddVolume(clustermap.ClassStable, []string{node.Name, newNode(other).Name}, 1) },
 		func() { draft.SealVolume(volume) },
 		func() { draft.CondemnVolume(volume) },
 		func() { draft.RemoveVolumes(volume) },
 		func() {
 			if copied := past.FindVolume(volume); copied != nil {
-				draft.ReplaceReplica(*copied, copied.Servers[0], newNode(other).Name)
+				draft.ReplaceReplica(*copied, copied.Replicas[0].Server, newNode(other).Name)
 			}
 		},
 		func() { draft.CreateBucket(node.Name, 1) },
@@ -212,10 +212,14 @@ func checkInvariants(t *rapid.T, previous, next *clustermap.Map) {
 		}
 	}
 	for _, volume := range next.Volumes {
-		require.NotEqual(t, next.FindStorageServer(volume.Servers[0]).Host, next.FindStorageServer(volume.Servers[1]).Host)
+		hosts := map[string]bool{}
+		for _, replica := range volume.Replicas {
+			hosts[next.FindStorageServer(replica.Server).Host] = true
+		}
+		require.Len(t, hosts, len(volume.Replicas))
 		if before := previous.FindVolume(volume.ID); before == nil {
 			require.GreaterOrEqual(t, volume.ID, previous.NextVolumeID)
-		} else if *before != volume {
+		} else if !before.Equal(&volume) {
 			require.GreaterOrEqual(t, volume.State, before.State)
 			require.Equal(t, next.Version, volume.ChangedAt)
 		}

@@ -1,34 +1,9 @@
 package clustermap
 
 import (
-	"math"
 	"slices"
 	"time"
 )
-
-// NoDisk stands in Volume.Disks for a replica that began as a partial copy of a replacement disk, so that no disk counts as assigned.
-const NoDisk DiskID = math.MaxUint32
-
-// HasServer reports whether the storage server named name holds a replica of v.
-func (v *Volume) HasServer(name string) bool { return v.Servers[0] == name || v.Servers[1] == name }
-
-// RefersTo reports whether the storage server named name holds a replica of v, or is its former server.
-func (v *Volume) RefersTo(name string) bool { return v.HasServer(name) || v.FormerServer == name }
-
-// GetPartner returns the server of the replica that is not on the server named name.
-func (v *Volume) GetPartner(name string) string {
-	if v.Servers[0] == name {
-		return v.Servers[1]
-	}
-	return v.Servers[0]
-}
-
-// IsAssignedTo reports whether disk was assigned the replica of the server named name.
-// Only such a disk has received the replica's records without catching up (R23).
-func (v *Volume) IsAssignedTo(name string, disk DiskID) bool {
-	index := slices.Index(v.Servers[:], name)
-	return index >= 0 && v.Disks[index] == disk
-}
 
 // IsDrainFinished reports whether server is draining, and no volume refers to it. An operator may remove its disk at any time.
 func (m *Map) IsDrainFinished(server *StorageServer) bool {
@@ -93,19 +68,34 @@ func (d *Draft) RemoveStorageServer(name string, diskVersion Version) {
 	}
 }
 
-// isValidPair reports whether servers are registered and on different hosts.
-func (d *Draft) isValidPair(servers [2]string) bool {
-	first, second := d.FindStorageServer(servers[0]), d.FindStorageServer(servers[1])
-	return first != nil && second != nil && first.Host != second.Host
+// findValidServers returns the storage servers with names, or nil unless a volume may have a replica on each: they are registered and on different hosts.
+func (d *Draft) findValidServers(names []string) (servers []StorageServer) {
+	if len(names) < MinReplicaCount || len(names) > MaxReplicaCount {
+		return nil
+	}
+	for _, name := range names {
+		server := d.FindStorageServer(name)
+		if server == nil || slices.ContainsFunc(servers, func(other StorageServer) bool { return other.Host == server.Host }) {
+			return nil
+		}
+		servers = append(servers, *server)
+	}
+	return servers
 }
 
-// AddVolume adds an open volume on two storage servers on different hosts, unless the drain of one has finished.
-func (d *Draft) AddVolume(class VolumeClass, servers [2]string, capacityBytes int64) {
-	if d.isValidPair(servers) && !d.IsDrainFinished(d.FindStorageServer(servers[0])) && !d.IsDrainFinished(d.FindStorageServer(servers[1])) {
+// AddVolume adds an open volume on the storage servers with names, if they are on different hosts and the drain of none has finished.
+func (d *Draft) AddVolume(class VolumeClass, names []string, capacityBytes int64) {
+	servers := d.findValidServers(names)
+	if servers != nil && !slices.ContainsFunc(servers, func(server StorageServer) bool { return d.IsDrainFinished(&server) }) {
 		d.NextVolumeID++
-		disks := [2]DiskID{d.FindStorageServer(servers[0]).DiskID, d.FindStorageServer(servers[1]).DiskID}
-		d.putVolume(Volume{ID: d.NextVolumeID - 1, Class: class, Servers: servers, Disks: disks, CapacityBytes: capacityBytes})
+		d.putVolume(Volume{ID: d.NextVolumeID - 1, Class: class, Replicas: AssignReplicas(servers), CapacityBytes: capacityBytes})
 	}
+}
+
+// isUnchanged reports whether the draft lists observed as it is.
+func (d *Draft) isUnchanged(observed *Volume) bool {
+	volume := d.FindVolume(observed.ID)
+	return volume != nil && volume.Equal(observed)
 }
 
 func (d *Draft) putVolume(volume Volume) {
@@ -142,81 +132,97 @@ func (d *Draft) RemoveVolumes(ids ...VolumeID) {
 // ReplaceReplica moves a replica of copied from the server named previous to
 // the one named next (R18). copied is the volume as it was published when the
 // copy began; if it has changed since, next may have discarded the copy, and
-// ReplaceReplica returns false. So it does if next is draining by now.
+// ReplaceReplica returns false. So it does if next is draining by now, or shares a host with a replica that stays.
 func (d *Draft) ReplaceReplica(copied Volume, previous, next string) bool {
-	volume := d.FindVolume(copied.ID)
-	if volume == nil || *volume != copied || copied.State == VolumeOpen || !copied.HasServer(previous) || copied.RefersTo(next) {
-		return false
+	replaced, isValid := d.buildReplacement(copied, previous, next)
+	if isValid {
+		d.putVolume(replaced)
 	}
-	copied.Servers[slices.Index(copied.Servers[:], previous)] = next
-	if !d.isValidPair(copied.Servers) || d.FindStorageServer(next).Draining {
-		return false
-	}
-	copied.Disks[slices.Index(copied.Servers[:], next)] = d.FindStorageServer(next).DiskID
-	d.putVolume(copied)
-	return true
+	return isValid
 }
 
-// ReplaceUnreadReplica is ReplaceReplica for a copy that may lack records which only previous holds. previous becomes the volume's
-// former server (R27), unless the volume is lost already. If it has a former server, previous must be declared lost, and the volume is then lost.
+// buildReplacement returns the volume that ReplaceReplica publishes. Its Replicas is a new list.
+func (d *Draft) buildReplacement(copied Volume, previous, next string) (replaced Volume, isValid bool) {
+	index, target := copied.findReplica(previous), d.FindStorageServer(next)
+	if !d.isUnchanged(&copied) || copied.State == VolumeOpen || index < 0 || copied.RefersTo(next) || target == nil || target.Draining {
+		return Volume{}, false
+	}
+	for _, kept := range copied.Replicas {
+		if kept.Server != previous && d.FindStorageServer(kept.Server).Host == target.Host {
+			return Volume{}, false
+		}
+	}
+	copied.Replicas = slices.Clone(copied.Replicas)
+	copied.Replicas[index] = Replica{Server: next, Disk: target.DiskID}
+	return copied, true
+}
+
+// ReplaceUnreadReplica is ReplaceReplica for a copy that may lack records which only previous holds. previous becomes a former
+// server (R27), unless the volume is lost already. If the volume cannot add one, previous must be declared lost, and the volume is then lost.
 func (d *Draft) ReplaceUnreadReplica(copied Volume, previous, next string) bool {
-	server := d.FindStorageServer(previous)
-	isLost := server != nil && server.Lost && (copied.Lost || copied.FormerServer != "")
-	if copied.FormerServer != "" && !isLost || !d.ReplaceReplica(copied, previous, next) {
+	replaced, isValid := d.buildReplacement(copied, previous, next)
+	switch {
+	case !isValid:
+		return false
+	case d.FindStorageServer(previous).Lost && (copied.Lost || !copied.CanAddFormerServer()):
+		replaced.State, replaced.Lost = VolumeCondemned, true
+	case copied.CanAddFormerServer():
+		replaced.FormerServers = slices.Concat(copied.FormerServers, []string{previous})
+	default:
 		return false
 	}
-	replaced := *d.FindVolume(copied.ID)
-	if isLost {
-		replaced.State, replaced.Lost = VolumeCondemned, true
-	} else {
-		replaced.FormerServer = previous
-	}
-	// A partial copy of a replacement disk is no better than that disk (R23).
-	if kept := d.FindStorageServer(copied.GetPartner(previous)); !copied.IsAssignedTo(kept.Name, kept.DiskID) {
-		replaced.Disks[slices.Index(replaced.Servers[:], next)] = NoDisk
+	// A partial copy of a replacement disk is no better than that disk (R23). Any kept replica may have been the only one that was read.
+	for _, kept := range copied.Replicas {
+		if kept.Server != previous && kept.Disk != d.FindStorageServer(kept.Server).DiskID {
+			replaced.Replicas[replaced.findReplica(next)].Disk = NoDisk
+		}
 	}
 	d.putVolume(replaced)
 	return true
 }
 
-// SetFormerServer makes the server named name, which has returned with records of the lost volume
-// observed, its former server, unless the volume has changed. No record counts as lost until it is released (R2).
-func (d *Draft) SetFormerServer(observed Volume, name string) {
-	if volume := d.FindVolume(observed.ID); volume != nil && *volume == observed && !observed.RefersTo(name) && d.FindStorageServer(name) != nil {
-		observed.FormerServer = name
+// AddFormerServer makes the server named name, which has returned with records of the lost volume
+// observed, a former server, unless the volume has changed. No record counts as lost until it is released (R2).
+func (d *Draft) AddFormerServer(observed Volume, name string) {
+	if d.isUnchanged(&observed) && observed.CanAddFormerServer() && !observed.RefersTo(name) && d.FindStorageServer(name) != nil {
+		observed.FormerServers = slices.Concat(observed.FormerServers, []string{name})
 		d.putVolume(observed)
 	}
 }
 
-// ReleaseFormerServer lets the former server of observed delete its replica, unless the volume has changed.
-// The caller has shown that both replicas are caught up, or that one is and the server is declared lost (R27).
-func (d *Draft) ReleaseFormerServer(observed Volume) {
-	if volume := d.FindVolume(observed.ID); volume != nil && *volume == observed {
-		observed.FormerServer = ""
-		for index, name := range observed.Servers {
-			observed.Disks[index] = d.FindStorageServer(name).DiskID
+// ReleaseFormerServers lets the former servers of observed with names delete their replicas, unless the volume has changed.
+// The caller has shown that all replicas are caught up, or that one is and these servers are declared lost (R27).
+func (d *Draft) ReleaseFormerServers(observed Volume, names []string) {
+	if !d.isUnchanged(&observed) {
+		return
+	}
+	observed.FormerServers = slices.DeleteFunc(slices.Clone(observed.FormerServers), func(name string) bool { return slices.Contains(names, name) })
+	if !observed.IsUnmerged() {
+		observed.FormerServers, observed.Replicas = nil, slices.Clone(observed.Replicas)
+		for index, replica := range observed.Replicas {
+			observed.Replicas[index].Disk = d.FindStorageServer(replica.Server).DiskID
 		}
-		d.putVolume(observed)
 	}
+	d.putVolume(observed)
 }
 
-// GetLostVolume returns v as a lost volume whose records are whatever the present disks of replicas hold.
+// GetLostVolume returns v as a lost volume whose records are whatever the present disks of servers hold.
 // It is condemned, so that collection moves the intact objects elsewhere, and only the lost ones keep it in the map.
-func (v Volume) GetLostVolume(replicas [2]StorageServer) Volume {
-	v.State, v.Lost, v.FormerServer = VolumeCondemned, true, ""
-	v.Servers, v.Disks = [2]string{replicas[0].Name, replicas[1].Name}, [2]DiskID{replicas[0].DiskID, replicas[1].DiskID}
-	return v
+func (v *Volume) GetLostVolume(servers []StorageServer) Volume {
+	lost := *v
+	lost.State, lost.Lost, lost.FormerServers, lost.Replicas = VolumeCondemned, true, nil, AssignReplicas(servers)
+	return lost
 }
 
 // MarkVolumeLost gives up the records of observed that only the servers unread may hold (R2), and assigns
-// it to replicas. It does nothing if the volume or one of those servers has changed since the caller observed it.
-func (d *Draft) MarkVolumeLost(observed Volume, unread []StorageServer, replicas [2]StorageServer) {
+// it to servers. It does nothing if the volume or one of those servers has changed since the caller observed it.
+func (d *Draft) MarkVolumeLost(observed Volume, unread, servers []StorageServer) {
 	hasChanged := func(server StorageServer) bool {
 		listed := d.FindStorageServer(server.Name)
 		return listed == nil || *listed != server
 	}
-	if volume := d.FindVolume(observed.ID); volume != nil && *volume == observed && !slices.ContainsFunc(slices.Concat(unread, replicas[:]), hasChanged) {
-		d.putVolume(observed.GetLostVolume(replicas))
+	if d.isUnchanged(&observed) && !slices.ContainsFunc(slices.Concat(unread, servers), hasChanged) {
+		d.putVolume(observed.GetLostVolume(servers))
 	}
 }
 

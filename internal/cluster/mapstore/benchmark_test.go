@@ -28,7 +28,7 @@ func newLargeMap(storageCount, volumeCount int) *clustermap.Map {
 		draft.RegisterStorageServer(clustermap.StorageServer{Node: newNode("storage", index), DiskID: clustermap.DiskID(1<<30 + index)}, 0)
 	}
 	for index := range volumeCount {
-		servers := [2]string{draft.StorageServers[index%storageCount].Name, draft.StorageServers[(index+1)%storageCount].Name}
+		servers := []string{draft.StorageServers[index%storageCount].Name, draft.StorageServers[(index+1)%storageCount].Name}
 		draft.AddVolume(clustermap.ClassStable, servers, 1<<30)
 	}
 	return &draft.Map
@@ -41,7 +41,7 @@ func BenchmarkVolumeChange(b *testing.B) {
 		draftNext := func() *clustermap.Map {
 			draft := clustermap.NewDraft(base)
 			draft.SealVolume(1)
-			draft.AddVolume(clustermap.ClassStable, base.Volumes[0].Servers, 1<<30)
+			draft.AddVolume(clustermap.ClassStable, base.Volumes[0].ListServers(), 1<<30)
 			return &draft.Map
 		}
 		store := backendtest.NewMemory()

@@ -11,6 +11,7 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/controller/controllerrpc"
 )
 
@@ -31,7 +32,9 @@ func newMapAtLimits() *clustermap.Map {
 	}
 	name := largest.DrainedNames[0]
 	for index := range controllerrpc.MaxVolumeCount {
-		largest.Volumes = append(largest.Volumes, clustermap.Volume{ID: clustermap.VolumeID(index + 1), Servers: [2]string{name, name}, FormerServer: name, CapacityBytes: 1 << 40})
+		largest.Volumes = append(largest.Volumes, clustermap.Volume{
+			ID: clustermap.VolumeID(index + 1), Replicas: clustermaptest.NewReplicas(name, name), FormerServers: []string{name}, CapacityBytes: 1 << 40,
+		})
 	}
 	for index := range controllerrpc.MaxOutcomeCount {
 		largest.Outcomes = append(largest.Outcomes, clustermap.Outcome{

@@ -293,7 +293,7 @@ type VolumeSummary struct {
 	SharedZoneCount int
 	// DamagedCount counts the volumes with records that are invalid in both replicas, and that are not marked as lost.
 	DamagedCount int
-	// UnmergedCount counts the volumes that have a FormerServer, which may hold records that both replicas lack.
+	// UnmergedCount counts the volumes that have a former server, which may hold records that all replicas lack.
 	UnmergedCount int
 	// LostCount counts the volumes that are marked as lost, and that collection has not emptied.
 	LostCount int

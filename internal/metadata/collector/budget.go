@@ -9,16 +9,16 @@ import (
 
 // listFreedHosts returns the hosts on which the removal of volume frees space that relocation can use.
 func (s storageSpace) listFreedHosts(volume *clustermap.Volume) (hosts []string) {
-	for _, name := range volume.Servers {
-		if !s.isUnusable[name] {
-			hosts = append(hosts, s.serverHosts[name])
+	for _, replica := range volume.Replicas {
+		if !s.isUnusable[replica.Server] {
+			hosts = append(hosts, s.serverHosts[replica.Server])
 		}
 	}
 	return hosts
 }
 
-// degradedBudget limits the collection of degraded volumes, which have a replica on a server whose space is unusable. Relocation writes two
-// copies, and such a volume frees at most one. So it takes space from the other hosts permanently, and must not take the last of their headroom.
+// degradedBudget limits the collection of degraded volumes, which have a replica on a server whose space is unusable. Relocation writes more
+// copies than such a volume frees. So it takes space from the other hosts permanently, and must not take the last of their headroom.
 type degradedBudget struct {
 	space        storageSpace
 	isSpaceShort bool
@@ -29,7 +29,7 @@ type degradedBudget struct {
 // projectHostBytes returns hostBytes after the relocation of usage, and whether its volume is degraded.
 func (b *degradedBudget) projectHostBytes(usage candidate) (projected map[string]int64, isDegraded bool) {
 	freedHosts := b.space.listFreedHosts(usage.volume)
-	if len(freedHosts) == len(usage.volume.Servers) {
+	if len(freedHosts) == len(usage.volume.Replicas) {
 		return b.hostBytes, false
 	}
 	projected = maps.Clone(b.hostBytes)
@@ -50,7 +50,7 @@ func (b *degradedBudget) allowsVolume(usage candidate) bool {
 	if !isDegraded {
 		return true
 	}
-	writtenBytes, freedBytes := usage.liveBytes*int64(len(usage.volume.Servers)), usage.storedBytes*int64(len(b.space.listFreedHosts(usage.volume)))
+	writtenBytes, freedBytes := usage.liveBytes*int64(len(usage.volume.Replicas)), usage.storedBytes*int64(len(b.space.listFreedHosts(usage.volume)))
 	if b.isSpaceShort && writtenBytes > freedBytes {
 		return false // That would be a repair, which may use only half of the headroom.
 	}

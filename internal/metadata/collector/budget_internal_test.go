@@ -6,14 +6,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 )
 
 // countCondemned plans 20 sealed volumes of 100 bytes on servers. Only the servers "a" and "b" answer, with hostBytes of space.
-func countCondemned(servers [2]string, liveBytes int64, hostBytes [2]int64) int {
+func countCondemned(servers []string, liveBytes int64, hostBytes [2]int64) int {
 	current, counts := &clustermap.Map{StorageFull: true, Members: make([]clustermap.Member, 1)}, &volumeCounts{volumes: map[clustermap.VolumeID]volumeUsage{}}
 	activity := map[clustermap.VolumeID]volumeActivity{}
 	for id := range clustermap.VolumeID(20) {
-		current.Volumes = append(current.Volumes, clustermap.Volume{ID: id, State: clustermap.VolumeSealed, Servers: servers, CapacityBytes: 100})
+		current.Volumes = append(current.Volumes, clustermap.Volume{
+			ID: id, State: clustermap.VolumeSealed, Replicas: clustermaptest.NewReplicas(servers...), CapacityBytes: 100,
+		})
 		counts.volumes[id], activity[id] = volumeUsage{LiveBytes: liveBytes}, volumeActivity{storedBytes: 100, isMeasured: true}
 	}
 	relocatableBytes := min(hostBytes[0], hostBytes[1])
@@ -25,7 +28,7 @@ func countCondemned(servers [2]string, liveBytes int64, hostBytes [2]int64) int 
 }
 
 func TestDegradedVolumesLeaveSpaceForRelocation(t *testing.T) {
-	intact, degraded := [2]string{"a", "b"}, [2]string{"a", "dead"}
+	intact, degraded := []string{"a", "b"}, []string{"a", "dead"}
 	require.Equal(t, 5, countCondemned(intact, 80, [2]int64{800, 800}))
 	require.Zero(t, countCondemned(degraded, 80, [2]int64{800, 800}), "relocation would write more than it frees")
 	require.Equal(t, 10, countCondemned(intact, 40, [2]int64{800, 800}))

@@ -95,7 +95,7 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 		observed := activity[volume.ID]
 		usage := candidate{volume, observed.storedBytes, counts.volumes[volume.ID].LiveBytes}
 		result.storedBytes, result.liveBytes = result.storedBytes+usage.storedBytes, result.liveBytes+usage.liveBytes
-		if len(space.listFreedHosts(volume)) < len(volume.Servers) {
+		if len(space.listFreedHosts(volume)) < len(volume.Replicas) {
 			repairBytes += usage.storedBytes
 		}
 		switch {

@@ -168,16 +168,24 @@ func (s *Status) countHosts(limit int, predicate func(*NodeStatus) bool) int {
 	return len(hosts)
 }
 
-// selectVolumes returns the number of volumes in current whose two servers satisfy predicate, and the names of those servers.
-func (s *Status) selectVolumes(current *clustermap.Map, predicate func(first, second *NodeStatus) bool) (count int, names []string) {
+// selectVolumes returns the number of volumes in current whose servers satisfy predicate, and the names of those servers.
+func (s *Status) selectVolumes(current *clustermap.Map, predicate func(servers []*NodeStatus) bool) (count int, names []string) {
 	if current == nil {
 		return 0, nil
 	}
 	isSelected := map[string]bool{}
+	var servers []*NodeStatus
 	for index := range current.Volumes {
-		servers := current.Volumes[index].Servers
-		if first, second := s.FindNode(servers[0]), s.FindNode(servers[1]); first != nil && second != nil && predicate(first, second) {
-			count, isSelected[first.Name], isSelected[second.Name] = count+1, true, true
+		servers = servers[:0]
+		for _, replica := range current.Volumes[index].Replicas {
+			servers = append(servers, s.FindNode(replica.Server))
+		}
+		if slices.Contains(servers, nil) || !predicate(servers) {
+			continue
+		}
+		count++
+		for _, server := range servers {
+			isSelected[server.Name] = true
 		}
 	}
 	return count, s.listNodeNames(func(node *NodeStatus) bool { return isSelected[node.Name] })
@@ -186,7 +194,9 @@ func (s *Status) selectVolumes(current *clustermap.Map, predicate func(first, se
 func (n *NodeStatus) hasFailed() bool { return !n.IsRunning() || n.State == StateDiskFailed }
 
 func (s *Status) addStorageImpact(current *clustermap.Map) {
-	count, names := s.selectVolumes(current, func(first, second *NodeStatus) bool { return first.hasFailed() && second.hasFailed() })
+	count, names := s.selectVolumes(current, func(servers []*NodeStatus) bool {
+		return !slices.ContainsFunc(servers, func(server *NodeStatus) bool { return !server.hasFailed() })
+	})
 	if count = max(count, s.Volumes.UnavailableCount); count > 0 {
 		s.addProblem(KindVolumesUnavailable, names, "reads of some objects fail: %s no complete, reachable copy", formatCount(count, "volume has", "volumes have"))
 	}
@@ -312,15 +322,21 @@ func (s *Status) addRedundancyProblems(source *snapshot) {
 		s.addProblem(KindVolumesDegraded, names, "%s only one complete, reachable copy", formatCount(count, "volume has", "volumes have"))
 	}
 	if volumes.SharedHostCount > 0 {
-		_, names := s.selectVolumes(source.current, func(first, second *NodeStatus) bool {
-			return source.current.FindStorageServer(first.Name).Host == source.current.FindStorageServer(second.Name).Host
+		_, names := s.selectVolumes(source.current, func(servers []*NodeStatus) bool {
+			hosts := map[string]bool{}
+			for _, server := range servers {
+				hosts[source.current.FindStorageServer(server.Name).Host] = true
+			}
+			return len(hosts) < len(servers)
 		})
 		s.addProblem(KindVolumesSharedHost, names, "%s both copies on one host: %s", formatCount(volumes.SharedHostCount, "volume has", "volumes have"), formatNames(names))
 	}
 	if volumes.UnmergedCount > 0 {
 		isFormer := map[string]bool{}
 		for _, volume := range source.current.Volumes {
-			isFormer[volume.FormerServer] = true
+			for _, name := range volume.FormerServers {
+				isFormer[name] = true
+			}
 		}
 		names := s.listNodeNames(func(node *NodeStatus) bool { return isFormer[node.Name] })
 		s.addProblem(KindVolumesUnmerged, names, "%s records that only %s may hold; start it with its disk, or give them up with 'tenure drain NODE --lost'",

@@ -43,15 +43,18 @@ func (s *Status) checkDrainSpace(drained *NodeStatus) error {
 	return nil
 }
 
-// sumBytesByPartnerHost estimates the size of the replicas on the servers in meanVolumeBytes, by the host of the other replica if that one stays.
+// sumBytesByPartnerHost estimates the size of the replicas on the servers in meanVolumeBytes, by the host of each other replica that stays.
 func (s *Status) sumBytesByPartnerHost(meanVolumeBytes map[string]int64) map[string]int64 {
 	byteCounts := map[string]int64{}
 	for _, volume := range s.listedVolumes {
-		for index, name := range volume.Servers {
-			partnerName := volume.Servers[1-index]
-			_, isPartnerDrained := meanVolumeBytes[partnerName]
-			if partner := s.FindNode(partnerName); partner != nil && !isPartnerDrained && !partner.hasFailed() {
-				byteCounts[partner.Host] += meanVolumeBytes[name]
+		var movedBytes int64
+		for _, replica := range volume.Replicas {
+			movedBytes += meanVolumeBytes[replica.Server]
+		}
+		for _, replica := range volume.Replicas {
+			_, isDrained := meanVolumeBytes[replica.Server]
+			if partner := s.FindNode(replica.Server); partner != nil && !isDrained && !partner.hasFailed() {
+				byteCounts[partner.Host] += movedBytes
 			}
 		}
 	}

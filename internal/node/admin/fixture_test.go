@@ -13,6 +13,7 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/node/config"
@@ -51,7 +52,7 @@ func newFixture(t *testing.T, size shape) *fixture {
 	}
 	for index := range size.storageCount * volumesPerServer / 2 {
 		servers := [2]string{fmt.Sprintf("storage-%d", index%size.storageCount+1), fmt.Sprintf("storage-%d", (index+1)%size.storageCount+1)}
-		f.current.Volumes = append(f.current.Volumes, clustermap.Volume{ID: clustermap.VolumeID(index + 1), Servers: servers})
+		f.current.Volumes = append(f.current.Volumes, clustermap.Volume{ID: clustermap.VolumeID(index + 1), Replicas: clustermaptest.NewReplicas(servers[:]...)})
 	}
 	f.controller.Volumes.OpenCount = len(f.current.Volumes)
 	var err error

@@ -103,7 +103,7 @@ func (c *pointerCheck) checkShard(shard clustermap.ShardID) error {
 		if err != nil {
 			return err
 		}
-		failed := slices.DeleteFunc(items, func(item pageItem) bool { return item.verified.countCopies(CopyGood) == 2 })
+		failed := slices.DeleteFunc(items, func(item pageItem) bool { return item.verified.hasOnlyCopies(CopyGood) })
 		if failed, err = c.selectLive(shard, cursor, page, failed); err != nil {
 			return err
 		}

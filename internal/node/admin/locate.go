@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -49,7 +50,7 @@ type Piece struct {
 	Extent      string              `json:"extent"`
 	Offset      int64               `json:"offset"`
 	LengthBytes int64               `json:"length_bytes"`
-	Copies      [2]Copy             `json:"copies"`
+	Copies      []Copy              `json:"copies"`
 }
 
 // Copy is the state of a Piece on one storage server.
@@ -59,7 +60,7 @@ type Copy struct {
 	Error  string `json:"error,omitempty"`
 }
 
-// Locate asks the owner of key for its current version, and reads both copies of each piece.
+// Locate asks the owner of key for its current version, and reads every copy of each piece.
 func (c *Client) Locate(bucketName, key string) (*Location, error) {
 	bucket, current, err := c.FindBucket(bucketName)
 	if err != nil {
@@ -100,10 +101,11 @@ func (c *Client) verifyPiece(pointer object.Piece) (Piece, error) {
 	piece := Piece{Volume: pointer.Volume, Extent: fmt.Sprintf("%016x", pointer.Extent), Offset: pointer.Offset, LengthBytes: pointer.Length}
 	copies, err := c.Data.VerifyPiece(pointer)
 	if errors.Is(err, extent.ErrGone) {
-		copies[0].Err, copies[1].Err = err, err
+		copies = slices.Repeat([]extent.CopyStatus{{Err: err}}, clustermap.MinReplicaCount)
 	} else if err != nil {
 		return piece, err
 	}
+	piece.Copies = make([]Copy, len(copies))
 	for index, status := range copies {
 		piece.Copies[index] = Copy{Server: status.Server, State: CopyGood}
 		if status.Err != nil {
@@ -125,4 +127,9 @@ func (p *Piece) countCopies(state string) (count int) {
 		}
 	}
 	return count
+}
+
+// hasOnlyCopies reports whether the piece was verified, and each of its copies has state.
+func (p *Piece) hasOnlyCopies(state string) bool {
+	return len(p.Copies) > 0 && p.countCopies(state) == len(p.Copies)
 }

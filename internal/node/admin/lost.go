@@ -19,7 +19,7 @@ const deleteRetryInterval = 200 * time.Millisecond
 // ListLost returns one problem for each object or part that has a piece whose copies are both CopyLost.
 func (r *CheckReport) ListLost() (lost []PieceProblem) {
 	for _, problem := range r.Problems {
-		if problem.Piece.countCopies(CopyLost) == 2 && (len(lost) == 0 || lost[len(lost)-1].entry != problem.entry) {
+		if problem.Piece.hasOnlyCopies(CopyLost) && (len(lost) == 0 || lost[len(lost)-1].entry != problem.entry) {
 			lost = append(lost, problem)
 		}
 	}

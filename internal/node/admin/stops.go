@@ -53,11 +53,13 @@ func (s *Status) addStopAdvice(source *snapshot) {
 	for _, node := range source.nodes {
 		advisor.diskErrors[node.Name] = node.diskErr
 	}
-	isKnownPair := map[[2]*NodeStatus]bool{}
-	s.selectVolumes(source.current, func(first, second *NodeStatus) bool {
-		if pair := [2]*NodeStatus{first, second}; !isKnownPair[pair] {
-			isKnownPair[pair] = true
-			advisor.partners[first.Name], advisor.partners[second.Name] = append(advisor.partners[first.Name], second), append(advisor.partners[second.Name], first)
+	s.selectVolumes(source.current, func(servers []*NodeStatus) bool {
+		for _, server := range servers {
+			for _, partner := range servers {
+				if partner != server && !slices.Contains(advisor.partners[server.Name], partner) {
+					advisor.partners[server.Name] = append(advisor.partners[server.Name], partner)
+				}
+			}
 		}
 		return false
 	})

@@ -69,7 +69,8 @@ func startBenchmarkCluster(b *testing.B, configure func(*extent.Options)) *bench
 	watcher.UpdateMap(func(next *clustermap.Map) {
 		for next.StorageServers = servers; next.NextVolumeID <= 3; next.NextVolumeID++ {
 			id := next.NextVolumeID
-			next.Volumes = append(next.Volumes, clustermap.Volume{ID: id, Servers: [2]string{servers[id%3].Name, servers[(id+1)%3].Name}, CapacityBytes: 1 << 30})
+			replicas := clustermaptest.NewReplicas(servers[id%3].Name, servers[(id+1)%3].Name)
+			next.Volumes = append(next.Volumes, clustermap.Volume{ID: id, Replicas: replicas, CapacityBytes: 1 << 30})
 		}
 	})
 	for index := range c.clients {

@@ -1,5 +1,5 @@
 // Package extent is the gateway's side of the data path. It stores bodies on
-// pairs of storage servers, and reads them back with end-to-end verification.
+// the replicas of volumes, and reads them back with end-to-end verification.
 //
 // A Piece's Offset counts payload bytes from the start of its extent. Its
 // Checksum is the CRC-32C of its first 256 KiB. The client never writes two

@@ -1,8 +1,10 @@
 package extent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,17 +22,19 @@ import (
 // errOneReplicaDeleted is the ErrGone of a held volume whose other replica has failed with an error that may be temporary.
 var errOneReplicaDeleted = fmt.Errorf("%w, and one of its replicas is deleted", ErrGone)
 
-// fetch reads one run of records from either replica. The caller that waits for it also sends its hedge.
+// fetch reads one run of records from any replica. The caller that waits for it also sends its hedge.
 type fetch struct {
 	reader   *replicaReader
 	request  storagerpc.ReadRequest
 	answered sched.Signal
 	// receivers holds receiveReply for each index, bound once.
-	receivers [2]func(*storagerpc.ReadReply, error)
+	receivers [clustermap.MaxReplicaCount]func(*storagerpc.ReadReply, error)
 	// servers holds serverCount replicas, in order of preference. The first sentCount have been called, at sentAt.
-	servers                [2]*peer
+	servers                [clustermap.MaxReplicaCount]*peer
 	serverCount, sentCount int
-	sentAt                 [2]time.Duration
+	// replicaCount also counts the replicas whose servers have left the cluster.
+	replicaCount int
+	sentAt       [clustermap.MaxReplicaCount]time.Duration
 	// deadline shortens the timeouts of the calls. It is sched.Forever unless the fetch is a repeat.
 	deadline time.Duration
 
@@ -40,7 +44,7 @@ type fetch struct {
 	errs         []error
 	records      *buffer.Buffer
 	// slotWaits is how long each call has waited for its slot.
-	slotWaits [2]time.Duration
+	slotWaits [clustermap.MaxReplicaCount]time.Duration
 	// permit, if set, is held until the first reply.
 	permit *flow.Permit
 }
@@ -63,8 +67,8 @@ type replicaReader struct {
 }
 
 // findReplicas returns the servers of a volume. It reads the latest map if the cached one lacks the volume, or if refresh is set.
-func (r *replicaReader) findReplicas(id clustermap.VolumeID, refresh bool) ([2]*clustermap.StorageServer, error) {
-	var replicas [2]*clustermap.StorageServer
+func (r *replicaReader) findReplicas(id clustermap.VolumeID, refresh bool) (replicaServers, error) {
+	var replicas replicaServers
 	current := r.watcher.GetMap()
 	if current != nil && id < current.NextVolumeID {
 		if volume := current.FindVolume(id); volume != nil && !refresh {
@@ -91,10 +95,6 @@ func (r *replicaReader) findReplicas(id clustermap.VolumeID, refresh bool) ([2]*
 	return findServers(current, volume), nil
 }
 
-func findServers(current *clustermap.Map, volume *clustermap.Volume) [2]*clustermap.StorageServer {
-	return [2]*clustermap.StorageServer{current.FindStorageServer(volume.Servers[0]), current.FindStorageServer(volume.Servers[1])}
-}
-
 // startFetch sends request to the preferred replica.
 func (r *replicaReader) startFetch(request storagerpc.ReadRequest, refresh bool) (*fetch, error) {
 	return r.startLimitedFetch(request, refresh, nil, sched.Forever)
@@ -103,7 +103,7 @@ func (r *replicaReader) startFetch(request storagerpc.ReadRequest, refresh bool)
 // startLimitedFetch is startFetch for a step of a transfer. It takes over permit, which may be nil.
 func (r *replicaReader) startLimitedFetch(request storagerpc.ReadRequest, refresh bool, permit *flow.Permit, deadline time.Duration) (*fetch, error) {
 	replicas, err := r.findReplicas(request.Address.Volume, refresh)
-	if err != nil || replicas == [2]*clustermap.StorageServer{} {
+	if err != nil || replicas == (replicaServers{count: replicas.count}) {
 		permit.Suspend()
 	}
 	if err != nil {
@@ -119,16 +119,15 @@ func (r *replicaReader) startLimitedFetch(request storagerpc.ReadRequest, refres
 	f.mutex.Lock() // A report of progress may follow the last reply of f's previous use.
 	f.request, f.serverCount, f.sentCount, f.records, f.permit, f.deadline = request, 0, 0, nil, permit, deadline
 	f.mutex.Unlock()
-	firstIndex, now := int(r.runtime.Random()&1), r.runtime.Now()
-	for index := range replicas {
-		if replica := replicas[index^firstIndex]; replica != nil {
+	random, now := r.runtime.Random(), r.runtime.Now()
+	f.replicaCount = replicas.count
+	for offset := range replicas.count {
+		if replica := replicas.servers[(int(uint32(random))+offset)%replicas.count]; replica != nil {
 			f.servers[f.serverCount] = r.peers.getPeer(replica)
 			f.serverCount++
 		}
 	}
-	if f.serverCount == 2 && f.servers[1].getRank(now) < f.servers[0].getRank(now) {
-		f.servers[0], f.servers[1] = f.servers[1], f.servers[0]
-	}
+	slices.SortStableFunc(f.servers[:f.serverCount], func(left, right *peer) int { return cmp.Compare(left.getRank(now), right.getRank(now)) })
 	if f.serverCount > 0 && !f.servers[0].health.IsReachable() {
 		r.outageUntil.Store(int64(now + r.options.OperationTimeout))
 	}
@@ -148,7 +147,7 @@ func (c *Client) IsReachable(pieces []object.Piece) bool {
 	}
 	for _, piece := range pieces {
 		if volume := current.FindVolume(piece.Volume); volume != nil {
-			if servers := findServers(current, volume); !isReachable(servers[0]) && !isReachable(servers[1]) {
+			if replicas := findServers(current, volume); !slices.ContainsFunc(replicas.getServers(), isReachable) {
 				return false
 			}
 		}
@@ -251,7 +250,7 @@ func (f *fetch) receiveReply(index int, reply *storagerpc.ReadReply, err error) 
 	default:
 		f.records = records
 		f.reader.latencies[f.getLane()].addSample(now - f.sentAt[index])
-		if index > 0 && len(f.errs) == 0 { // The hedge overtook the first call.
+		if index > 0 && len(f.errs) == 0 { // A hedge overtook the first call.
 			f.servers[0].markSlow(now)
 		}
 	}
@@ -289,19 +288,19 @@ func (r *replicaReader) waitForReplicas(f *fetch) (*buffer.Buffer, []error) {
 		case pendingCount == 0:
 			f.sendRead(r.runtime.Now())
 		default:
-			f.waitForFirstReplica()
+			f.waitForLatestCall()
 		}
 	}
 }
 
-// waitForFirstReplica waits for a reply for a while, or calls the second replica: at once if the first
+// waitForLatestCall waits for a reply for a while, or calls the next replica: at once if the one that was called last
 // is unreachable or stalled, and within its budget of hedges if it is only slower than usual.
-func (f *fetch) waitForFirstReplica() {
-	now, latency, first := f.reader.runtime.Now(), &f.reader.latencies[f.getLane()], f.servers[0].health
-	waited := now - f.sentAt[0]
+func (f *fetch) waitForLatestCall() {
+	now, latency, latest := f.reader.runtime.Now(), &f.reader.latencies[f.getLane()], f.servers[f.sentCount-1].health
+	waited := now - f.sentAt[f.sentCount-1]
 	remaining := latency.getOverdueDelay(minReadHedgeDelay) - waited
 	switch {
-	case !first.IsReachable() || waited >= latency.getOverdueDelay(minStallDuration) || remaining <= 0 && first.TryHedge():
+	case !latest.IsReachable() || waited >= latency.getOverdueDelay(minStallDuration) || remaining <= 0 && latest.TryHedge():
 		f.sendRead(now)
 	case remaining > 0:
 		f.answered.Wait(min(remaining, retryInterval))
@@ -310,7 +309,7 @@ func (f *fetch) waitForFirstReplica() {
 	}
 }
 
-// finishFetch returns verified records. While both replicas fail it retries with the latest map, which may have moved the volume.
+// finishFetch returns verified records. While all replicas fail it retries with the latest map, which may have moved the volume.
 // Unless waitsForLastReplica is set, it returns errOneReplicaDeleted without waiting, since the owner may have a newer pointer. It can then be called again for f.
 func (r *replicaReader) finishFetch(f *fetch, waitsForLastReplica bool) (*buffer.Buffer, error) {
 	request, permit, startedAt := f.request, f.permit, r.runtime.Now()
@@ -320,8 +319,8 @@ func (r *replicaReader) finishFetch(f *fetch, waitsForLastReplica bool) (*buffer
 			return records, nil
 		}
 		lostCount, unknownCount := countErrors(errs, storagerpc.ErrLost), countErrors(errs, storagerpc.ErrUnknownVolume)
-		if lostCount == 2 {
-			return nil, fmt.Errorf("%w: on both replicas of %v", object.ErrDataLost, request.Address)
+		if lostCount > 0 && lostCount == f.replicaCount {
+			return nil, fmt.Errorf("%w: on every replica of %v", object.ErrDataLost, request.Address)
 		}
 		corruptCount := lostCount + countErrors(errs, storagerpc.ErrDamaged)
 		if retryCount > 0 && unknownCount > 0 && r.watcher.GetMap().FindVolume(request.Address.Volume) == nil {

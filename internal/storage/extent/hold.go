@@ -19,14 +19,14 @@ const holdRenewalInterval = storagerpc.HoldDuration / 10
 // heldVolume is a volume that downloads in progress have yet to read.
 type heldVolume struct {
 	// replicas names the servers of the last map that listed the volume, with their latest addresses.
-	replicas    [2]*clustermap.StorageServer
+	replicas    replicaServers
 	readerCount int
 }
 
 func (v *heldVolume) updateAddresses(current *clustermap.Map) {
-	for index, server := range v.replicas {
+	for index, server := range v.replicas.getServers() {
 		if server != nil {
-			v.replicas[index] = cmp.Or(current.FindStorageServer(server.Name), server)
+			v.replicas.servers[index] = cmp.Or(current.FindStorageServer(server.Name), server)
 		}
 	}
 }
@@ -44,7 +44,7 @@ type holdTable struct {
 
 // holdPieces holds the volumes of length bytes at offset within pieces. The caller must pass the result to releaseVolumes.
 func (r *replicaReader) holdPieces(pieces []object.Piece, offset, length int64) (held []clustermap.VolumeID, err error) {
-	replicas := map[clustermap.VolumeID][2]*clustermap.StorageServer{}
+	replicas := map[clustermap.VolumeID]replicaServers{}
 	for _, piece := range pieces {
 		if _, found := replicas[piece.Volume]; !found && offset < piece.Length && offset+length > 0 {
 			if replicas[piece.Volume], err = r.findReplicas(piece.Volume, false); err != nil {
@@ -58,7 +58,7 @@ func (r *replicaReader) holdPieces(pieces []object.Piece, offset, length int64) 
 	return held, nil
 }
 
-func (h *holdTable) addVolumes(ids []clustermap.VolumeID, replicas map[clustermap.VolumeID][2]*clustermap.StorageServer) {
+func (h *holdTable) addVolumes(ids []clustermap.VolumeID, replicas map[clustermap.VolumeID]replicaServers) {
 	var added []clustermap.VolumeID
 	h.mutex.Lock()
 	for _, id := range ids {
@@ -88,7 +88,7 @@ func (h *holdTable) releaseVolumes(ids []clustermap.VolumeID) {
 }
 
 // findReplicas returns the servers of a volume that a download holds.
-func (h *holdTable) findReplicas(id clustermap.VolumeID) (replicas [2]*clustermap.StorageServer, found bool) {
+func (h *holdTable) findReplicas(id clustermap.VolumeID) (replicas replicaServers, found bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if held := h.volumes[id]; held != nil && held.readerCount > 0 {
@@ -120,7 +120,7 @@ func (h *holdTable) buildRequests(ids []clustermap.VolumeID) map[rpc.Peer]*stora
 		} else {
 			held.updateAddresses(current)
 		}
-		for _, server := range held.replicas {
+		for _, server := range held.replicas.getServers() {
 			if server == nil || held.readerCount == 0 && h.holder == "" {
 				continue
 			}

@@ -8,7 +8,7 @@ import (
 	"tenure/internal/storage/storagerpc"
 )
 
-// FindIntactPieces reports for each of pieces whether both replicas list all of its records as intact (R33).
+// FindIntactPieces reports for each of pieces whether all replicas list all of its records as intact (R33).
 // It reads no record. False means only that the lists do not show it.
 func (c *Client) FindIntactPieces(pieces []object.Piece) []bool {
 	current, isIntact := c.reader.watcher.GetMap(), make([]bool, len(pieces))
@@ -25,14 +25,15 @@ func (c *Client) FindIntactPieces(pieces []object.Piece) []bool {
 	return isIntact
 }
 
-// listIntactRecords returns the records that both replicas list as intact. It returns none for an open volume, which the call would seal.
+// listIntactRecords returns the records that all replicas list as intact. It returns none for an open volume, which the call would seal.
 func (r *replicaReader) listIntactRecords(current *clustermap.Map, id clustermap.VolumeID) record.Set {
 	volume := current.FindVolume(id)
 	if volume == nil || volume.State == clustermap.VolumeOpen {
 		return nil
 	}
-	var intact [2]record.Set
-	for index, server := range findServers(current, volume) {
+	var intact record.Set
+	replicas := findServers(current, volume)
+	for index, server := range replicas.getServers() {
 		if server == nil || !r.peers.getPeer(server).health.IsReachable() {
 			return nil
 		}
@@ -46,7 +47,10 @@ func (r *replicaReader) listIntactRecords(current *clustermap.Map, id clustermap
 		if storedErr != nil || damagedErr != nil {
 			return nil
 		}
-		intact[index] = stored.Subtract(damaged)
+		if index == 0 {
+			intact = stored
+		}
+		intact = intact.Intersect(stored).Subtract(damaged)
 	}
-	return intact[0].Intersect(intact[1])
+	return intact
 }

@@ -32,7 +32,7 @@ type Statistics struct {
 	// Counters.
 	WriteCount       uint64 // Bodies.
 	WriteBytes       uint64
-	AppendCount      uint64 // Batches and chunks, each sent to two servers.
+	AppendCount      uint64 // Batches and chunks, each sent to every replica of a volume.
 	AppendBytes      uint64 // Includes checksums and padding.
 	AppendRetryCount uint64
 	ReadCount        uint64 // Calls to storage servers.

@@ -35,7 +35,7 @@ type rank uint8
 const (
 	rankHealthy    rank = iota
 	rankSlow            // Has recently been slower than others, or is reached through a relay.
-	rankSharedZone      // Only of a volume: it has both replicas in one zone, and others do not.
+	rankSharedZone      // Only of a volume: it has all replicas in one zone, and others do not.
 	rankFailing         // Is unreachable, has an overdue append, or has recently failed.
 )
 

@@ -12,8 +12,9 @@ import (
 
 // target is an open volume. appender.mutex guards it.
 type target struct {
-	volume        clustermap.VolumeID
-	servers       [2]*peer
+	volume clustermap.VolumeID
+	// servers is replaced, and never changed, since attempts share it.
+	servers       []*peer
 	capacityBytes int64
 	// closed is set once a map has sealed the volume.
 	closed bool
@@ -43,21 +44,24 @@ type reservation struct {
 }
 
 func (t *target) acceptsAppends(now time.Duration) bool {
-	return !t.closed && now >= max(t.refusedUntil, t.servers[0].fullUntil, t.servers[1].fullUntil)
+	return !t.closed && now >= t.refusedUntil && !slices.ContainsFunc(t.servers, func(server *peer) bool { return now < server.fullUntil })
 }
 
 func (t *target) getRank(now time.Duration) rank {
-	return max(t.bestRank, t.servers[0].getRank(now), t.servers[1].getRank(now))
+	worst := t.bestRank
+	for _, server := range t.servers {
+		worst = max(worst, server.getRank(now))
+	}
+	return worst
 }
 
-// estimateLoad counts the batches in flight to the volume's servers. The busier one, which determines the latency, counts twice.
+// estimateLoad counts the batches in flight to the volume's servers. The busiest one, which determines the latency, counts twice.
 func (t *target) estimateLoad() int {
-	first, second := t.servers[0].batchCount, t.servers[1].batchCount
-	return first + second + max(first, second)
-}
-
-func spansZones(servers [2]*clustermap.StorageServer) bool {
-	return servers[0] != nil && servers[1] != nil && servers[0].Zone != servers[1].Zone
+	totalCount, maxCount := 0, 0
+	for _, server := range t.servers {
+		totalCount, maxCount = totalCount+server.batchCount, max(maxCount, server.batchCount)
+	}
+	return totalCount + maxCount
 }
 
 const (
@@ -105,7 +109,11 @@ func (p *placer) updateTargets() {
 	}
 	sharedZoneRank := rankHealthy
 	if slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
-		return volume.State == clustermap.VolumeOpen && spansZones(findServers(current, &volume))
+		if volume.State != clustermap.VolumeOpen {
+			return false
+		}
+		replicas := findServers(current, &volume)
+		return replicas.spansZones()
 	}) {
 		sharedZoneRank = rankSharedZone
 	}
@@ -115,18 +123,21 @@ func (p *placer) updateTargets() {
 		if volume.State != clustermap.VolumeOpen || int(volume.Class) >= classCount {
 			continue
 		}
-		first, second := current.FindStorageServer(volume.Servers[0]), current.FindStorageServer(volume.Servers[1])
-		if first == nil || second == nil {
+		replicas := findServers(current, volume)
+		if !replicas.isComplete() {
 			continue
 		}
 		open := previous[volume.ID]
 		if open == nil {
 			open = &target{volume: volume.ID, capacityBytes: volume.CapacityBytes}
 		}
-		if open.bestRank = rankHealthy; !spansZones([2]*clustermap.StorageServer{first, second}) {
+		if open.bestRank = rankHealthy; !replicas.spansZones() {
 			open.bestRank = sharedZoneRank
 		}
-		open.servers = [2]*peer{p.peers.getPeer(first), p.peers.getPeer(second)}
+		open.servers = make([]*peer, replicas.count)
+		for index, server := range replicas.getServers() {
+			open.servers[index] = p.peers.getPeer(server)
+		}
 		p.targets[volume.Class] = append(p.targets[volume.Class], open)
 	}
 }
@@ -184,7 +195,7 @@ func (p *placer) selectBatchTarget(u *upload, worst rank, now time.Duration) *ta
 // preferShorterQueue returns first, which may be nil. If its servers have a queue, it returns a second random volume whose servers have
 // fewer batches in flight. It does not compare latencies, which lag behind the queues, and would send a whole burst to the same servers.
 func (p *placer) preferShorterQueue(first *target, class clustermap.VolumeClass, now time.Duration) *target {
-	if first == nil || !first.servers[0].hasQueue(now) && !first.servers[1].hasQueue(now) {
+	if first == nil || !slices.ContainsFunc(first.servers, func(server *peer) bool { return server.hasQueue(now) }) {
 		return first
 	}
 	if second := p.selectTarget(class, rankHealthy, now); second != nil && second.estimateLoad() < first.estimateLoad() {
@@ -232,7 +243,7 @@ func (p *placer) canContinuePiece(u *upload, now time.Duration) bool {
 	if reserved.target == nil || !reserved.target.acceptsAppends(now) || reserved.target == u.lastTarget || reserved.next.Index+u.recordCount > reserved.end {
 		return false
 	}
-	if reserved.target.servers[0].hasFailed(now) || reserved.target.servers[1].hasFailed(now) {
+	if slices.ContainsFunc(reserved.target.servers, func(server *peer) bool { return server.hasFailed(now) }) {
 		return false
 	}
 	return reserved.target.getRank(now) != rankFailing || p.selectTarget(u.class, rankHealthy, now) == nil

@@ -11,7 +11,7 @@ import (
 
 func TestRefusedVolumeIsTriedAgainWhileTheMapListsItAsOpen(t *testing.T) {
 	for _, refusal := range []error{storagerpc.ErrSealed, storagerpc.ErrUnknownVolume} {
-		sender, refused := &appender{runtime: sched.NewSystem()}, &target{servers: [2]*peer{{}, {}}}
+		sender, refused := &appender{runtime: sched.NewSystem()}, &target{servers: []*peer{{}, {}}}
 		start := sender.runtime.Now()
 		sender.recordAppendError(refused, refused.servers[0], refusal, start)
 		require.False(t, refused.acceptsAppends(start))

@@ -171,7 +171,7 @@ func TestVerifyPieceReportsEachCopy(t *testing.T) {
 		piece := c.Write(2 << 20).Pieces[0]
 		copies, err := c.Client.VerifyPiece(piece)
 		require.NoError(t, err)
-		require.Equal(t, [2]extent.CopyStatus{{Server: c.Servers[0].Name}, {Server: c.Servers[1].Name}}, copies)
+		require.Equal(t, []extent.CopyStatus{{Server: c.Servers[0].Name}, {Server: c.Servers[1].Name}}, copies)
 
 		c.Servers[0].Device.CorruptRecord(c.Gateway.Random)
 		c.Servers[1].Process.Crash()

@@ -31,9 +31,9 @@ const (
 	maxQueuedAttemptCount = 2
 )
 
-// upload stores one run of records on both servers of some volume. It makes an
+// upload stores one run of records on every replica of some volume. It makes an
 // attempt at a new address after an error, for a server that is silent or stalled, and as a hedge. The first
-// attempt that both servers acknowledge wins. appender.mutex guards it.
+// attempt that all its servers acknowledge wins. appender.mutex guards it.
 type upload struct {
 	class       clustermap.VolumeClass
 	records     *buffer.Buffer
@@ -77,20 +77,20 @@ func (u *upload) addTransitTime(elapsed, now time.Duration) {
 // isLargeChunk reports whether u is a chunk, other than the short last one of a body.
 func (u *upload) isLargeChunk() bool { return u.reservation != nil && isLargeTransfer(u.recordCount) }
 
-// attempt is one append, sent to two servers.
+// attempt is one append, sent to every replica of a volume.
 type attempt struct {
 	target  *target
-	servers [2]*peer
+	servers []*peer
 	address record.Address
 	sentAt  time.Duration
-	pending [2]bool
+	pending [clustermap.MaxReplicaCount]bool
 	// grantedAt is when each server granted its slot: sched.Forever until then, and 0 if none is needed.
-	grantedAt [2]time.Duration
+	grantedAt [clustermap.MaxReplicaCount]time.Duration
 	// queuedAt is when each server last answered the request for its slot, or 0.
-	queuedAt  [2]time.Duration
-	latencies [2]time.Duration
+	queuedAt  [clustermap.MaxReplicaCount]time.Duration
+	latencies [clustermap.MaxReplicaCount]time.Duration
 	// advancedAt is when the append to each server last advanced on a slow link, or 0.
-	advancedAt [2]time.Duration
+	advancedAt [clustermap.MaxReplicaCount]time.Duration
 	// number is 1 for an upload's first attempt.
 	number int
 	// resendDelay is the time after which a chunk counts as lost, unless its server is as slow with others. It is 0 unless isLargeChunk.
@@ -99,9 +99,21 @@ type attempt struct {
 	failed      bool
 }
 
-// isSlowOnBothServers reports whether both servers are reachable and have not answered, which suggests a queue and no fault.
-func (a *attempt) isSlowOnBothServers() bool {
-	return a.pending == [2]bool{true, true} && a.servers[0].health.IsReachable() && a.servers[1].health.IsReachable()
+// isSlowOnAllServers reports whether all servers are reachable and have not answered, which suggests a queue and no fault.
+func (a *attempt) isSlowOnAllServers() bool {
+	return !slices.Contains(a.pending[:len(a.servers)], false) && !slices.ContainsFunc(a.servers, func(server *peer) bool { return !server.health.IsReachable() })
+}
+
+func (a *attempt) hasPendingCall() bool { return slices.Contains(a.pending[:], true) }
+
+// findFastServer returns a server that has answered within congestedLatency, or nil.
+func (a *attempt) findFastServer() *peer {
+	for index, server := range a.servers {
+		if !a.pending[index] && a.latencies[index] < congestedLatency {
+			return server
+		}
+	}
+	return nil
 }
 
 // isAdvancing reports whether the append to the server with index is crossing a slow link. TCP's retransmission timeout grows
@@ -175,14 +187,15 @@ func (a *appender) prepareAttempt(u *upload, worst rank, now time.Duration) (sen
 	if selected == nil {
 		return a.watcher.RequestRefresh
 	}
-	started := &attempt{target: selected, servers: selected.servers, address: address, sentAt: now, pending: [2]bool{true, true}, number: u.attemptCount + 1}
+	started := &attempt{target: selected, servers: selected.servers, address: address, sentAt: now, number: u.attemptCount + 1}
 	isRetry, mapVersion := u.attemptCount > 0, a.placer.routedMap.Version
 	u.latest, u.lastTarget, u.attemptedAt = started, selected, now
 	u.attemptCount++
 	if u.reservation == nil {
 		selected.batchCount++
-		selected.servers[0].batchCount++
-		selected.servers[1].batchCount++
+		for _, server := range selected.servers {
+			server.batchCount++
+		}
 	}
 	a.statistics.AppendCount++
 	a.statistics.AppendBytes += uint64(u.recordCount * record.Size)
@@ -194,8 +207,9 @@ func (a *appender) prepareAttempt(u *upload, worst rank, now time.Duration) (sen
 		// A chunk that has timed out would still take its bandwidth, so a late reply counts.
 		started.resendDelay, timeout = max(timeout, a.options.OperationTimeout/2), a.options.OperationTimeout
 	}
-	var needsSlot [2]bool
+	var needsSlot [clustermap.MaxReplicaCount]bool
 	for index, server := range started.servers {
+		started.pending[index] = true
 		if needsSlot[index] = u.isLargeChunk() && a.slots.isRequired(server, u.recordCount, now); needsSlot[index] {
 			started.grantedAt[index] = sched.Forever
 			u.hasRequestedSlot.Store(true)
@@ -320,7 +334,7 @@ func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, ha
 		server.markSlow(now)
 	}
 	if u.reservation == nil {
-		if server.batchCount--; !answered.pending[1-index] {
+		if server.batchCount--; !answered.hasPendingCall() {
 			answered.target.batchCount--
 		}
 	}
@@ -333,10 +347,10 @@ func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, ha
 			u.latest = nil
 			next = a.prepareAttempt(u, rankHealthy, now)
 		}
-	} else if !answered.failed && !answered.pending[1-index] {
+	} else if !answered.failed && !answered.hasPendingCall() {
 		a.recordLatencies(u, answered, now)
-		if !u.finished { // P1: both servers have synced the records.
-			u.slotWait = max(answered.sentAt, answered.grantedAt[0], answered.grantedAt[1]) - answered.sentAt
+		if !u.finished { // P1: all servers have synced the records.
+			u.slotWait = max(answered.sentAt, slices.Max(answered.grantedAt[:])) - answered.sentAt
 			next = a.finishUpload(u, answered.address, nil)
 		}
 	}
@@ -357,14 +371,15 @@ func (a *appender) getLatency(u *upload) *meanLatency {
 // recordLatencies requires a.mutex. It compares no servers by a chunk, whose latency depends on the queue of its own body.
 func (a *appender) recordLatencies(u *upload, succeeded *attempt, now time.Duration) {
 	// One slow server must not raise the mean, which says what is normal.
-	sample := min(now-succeeded.sentAt, overdueFactor*min(succeeded.latencies[0], succeeded.latencies[1]))
+	minLatency := slices.Min(succeeded.latencies[:len(succeeded.servers)])
+	sample := min(now-succeeded.sentAt, overdueFactor*minLatency)
 	if u.reservation != nil {
 		a.chunkLatency.addSample(sample)
 		return
 	}
 	a.latency.addSample(sample)
 	for index, server := range succeeded.servers {
-		server.compareWithPartner(succeeded.latencies[index], succeeded.latencies[1-index], now)
+		server.compareWithPartner(succeeded.latencies[index], minLatency, now)
 	}
 }
 
@@ -458,7 +473,7 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 		}
 		return a.prepareAttempt(u, rankFailing, now)
 	}
-	if u.isLargeChunk() && u.latest.isSlowOnBothServers() {
+	if u.isLargeChunk() && u.latest.isSlowOnAllServers() {
 		// Successes alone would teach nothing if every chunk is repeated before it can succeed.
 		a.chunkLatency.raiseMean(waited / 2)
 	}
@@ -477,13 +492,14 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 			a.slots.recordCongestion(server, now)
 		}
 		// A repeat would share the slow link, unless the partner shows that other links are fast.
-		hasFastPartner := !slow.pending[1-index] && slow.latencies[1-index] < congestedLatency
+		fastPartner := slow.findFastServer()
+		hasFastPartner := fastPartner != nil
 		if slow.isAdvancing(index, now, a.options.OperationTimeout/2) && !hasFastPartner {
 			continue
 		}
 		// A server that acknowledges other appends is only busy. So is one that has yet to grant a slot, since it
 		// fails that call in a stall, unless its partner shows that other servers have no such queue.
-		if busyAt == sched.Forever && hasFastPartner && !a.slots.isRequired(slow.servers[1-index], u.recordCount, now) {
+		if busyAt == sched.Forever && hasFastPartner && !a.slots.isRequired(fastPartner, u.recordCount, now) {
 			busyAt = slow.sentAt
 		}
 		isStalled = isStalled || !server.health.IsReachable() || now-max(busyAt, server.acknowledgedAt) >= a.getStallDuration(u)
@@ -497,8 +513,9 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 		// Three slow volumes suggest that all are slow. Each further one may need new connections, so the waits double.
 	case isStalled:
 		return a.prepareAttempt(u, rankSharedZone, now)
-	case u.attemptCount == 1 && waited >= a.options.OperationTimeout && slow.advancedAt != [2]time.Duration{} && a.placer.selectTarget(u.class, rankHealthy, now) != nil:
-		// Only the links of this volume's two servers may be slow.
+	case u.attemptCount == 1 && waited >= a.options.OperationTimeout && slices.Max(slow.advancedAt[:]) > 0 &&
+		a.placer.selectTarget(u.class, rankHealthy, now) != nil:
+		// Only the links of this volume's servers may be slow.
 		return a.prepareAttempt(u, rankHealthy, now)
 	case isOverdue && u.reservation == nil && a.placer.selectTarget(u.class, rankHealthy, now) != nil && slowServer.health.TryHedge():
 		return a.prepareAttempt(u, rankHealthy, now)

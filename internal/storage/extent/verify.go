@@ -3,6 +3,7 @@ package extent
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
@@ -20,26 +21,27 @@ type CopyStatus struct {
 	Err error
 }
 
-// VerifyPiece reads both copies of piece from disk, bypassing the cache. A server
+// VerifyPiece reads every copy of piece from disk, bypassing the cache. A server
 // that finds its copy damaged starts to repair it. The error is ErrGone, or a failure to read the map.
-func (c *Client) VerifyPiece(piece object.Piece) ([2]CopyStatus, error) {
+func (c *Client) VerifyPiece(piece object.Piece) ([]CopyStatus, error) {
 	if err := validatePiece(piece); err != nil {
-		return [2]CopyStatus{}, err
+		return nil, err
 	}
 	copies, err := c.reader.verifyCopies(piece, false)
-	if err == nil && (copies[0].Err != nil || copies[1].Err != nil) { // The cached map may name a former replica.
+	if err == nil && slices.ContainsFunc(copies, func(status CopyStatus) bool { return status.Err != nil }) { // The cached map may name a former replica.
 		return c.reader.verifyCopies(piece, true)
 	}
 	return copies, err
 }
 
-func (r *replicaReader) verifyCopies(piece object.Piece, refresh bool) (copies [2]CopyStatus, err error) {
+func (r *replicaReader) verifyCopies(piece object.Piece, refresh bool) (copies []CopyStatus, err error) {
 	replicas, err := r.findReplicas(piece.Volume, refresh)
 	if err != nil {
-		return copies, err
+		return nil, err
 	}
-	err = sched.RunParallel(r.runtime, len(replicas), len(replicas), func(index int) error {
-		copies[index] = r.verifyCopy(piece, replicas[index])
+	copies = make([]CopyStatus, replicas.count)
+	err = sched.RunParallel(r.runtime, replicas.count, replicas.count, func(index int) error {
+		copies[index] = r.verifyCopy(piece, replicas.servers[index])
 		return nil
 	})
 	return copies, err

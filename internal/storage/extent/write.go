@@ -17,7 +17,7 @@ import (
 )
 
 // Write reads body, which must hold exactly size bytes, to io.EOF. It returns
-// once two storage servers have synced each byte (P1). An empty body has no
+// once every replica of a volume has synced each byte (P1). An empty body has no
 // pieces. An error of body is returned wrapped. After object.ErrInsufficientStorage, any part of body may be unread.
 // If a large body is a flow.TransferLimiter, each of its chunks is a step, and flow.ErrRefused means that a storage server has refused the first.
 func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error) {

@@ -190,7 +190,7 @@ type VolumeStatus struct {
 	Damaged bool
 	// Unlisted is set for a copy that the server's map does not list yet.
 	Unlisted bool
-	// AwaitsFormerServer is set if the replica has every record that its partner can read, and the volume has a FormerServer.
+	// AwaitsFormerServer is set if the replica has every record that the other replicas can read, and the volume has a former server.
 	AwaitsFormerServer bool
 	// HasLostRecords is set with Damaged if no server could supply some of the records.
 	HasLostRecords bool
@@ -229,7 +229,7 @@ type CopyRequest struct {
 	ChangedAt clustermap.Version
 	// Source names the replica to read first.
 	Source string
-	// IsRepair is set if the volume lacks a second copy, which gives the copy space before the appends of clients.
+	// IsRepair is set if the volume lacks a copy, which gives the copy space before the appends of clients.
 	IsRepair bool
 }
 

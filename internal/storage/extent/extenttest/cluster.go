@@ -140,14 +140,15 @@ func (c *Cluster) PublishMap(edit func(*clustermap.Map)) {
 }
 
 // AddVolume publishes an open volume of class stable on the servers with the given indexes.
-func (c *Cluster) AddVolume(first, second int) (id clustermap.VolumeID) {
+func (c *Cluster) AddVolume(serverIndexes ...int) (id clustermap.VolumeID) {
+	var replicas []clustermap.Replica
+	for _, index := range serverIndexes {
+		replicas = append(replicas, clustermap.Replica{Server: c.Servers[index].Name, Disk: c.Servers[index].Device.GetDisk().ID})
+	}
 	c.PublishMap(func(next *clustermap.Map) {
 		id = next.NextVolumeID
 		next.NextVolumeID++
-		next.Volumes = append(next.Volumes, clustermap.Volume{
-			ID: id, Servers: [2]string{c.Servers[first].Name, c.Servers[second].Name}, CapacityBytes: 256 << 20, ChangedAt: next.Version,
-			Disks: [2]clustermap.DiskID{c.Servers[first].Device.GetDisk().ID, c.Servers[second].Device.GetDisk().ID},
-		})
+		next.Volumes = append(next.Volumes, clustermap.Volume{ID: id, Replicas: replicas, CapacityBytes: 256 << 20, ChangedAt: next.Version})
 	})
 	return id
 }
@@ -155,8 +156,10 @@ func (c *Cluster) AddVolume(first, second int) (id clustermap.VolumeID) {
 // ChangeVolume publishes an edit of a volume, with a new ChangedAt.
 func (c *Cluster) ChangeVolume(id clustermap.VolumeID, edit func(*clustermap.Volume)) {
 	c.PublishMap(func(next *clustermap.Map) {
-		edit(next.FindVolume(id))
-		next.FindVolume(id).ChangedAt = next.Version
+		volume := next.FindVolume(id)
+		volume.Replicas, volume.FormerServers = slices.Clone(volume.Replicas), slices.Clone(volume.FormerServers)
+		edit(volume)
+		volume.ChangedAt = next.Version
 	})
 }
 
@@ -239,12 +242,12 @@ func (c *Cluster) RequireReadable() {
 	}
 }
 
-// HasTwoCopies reports whether every record of bodies is synced on both servers that the map lists.
+// HasTwoCopies reports whether every record of bodies is synced on every server that the map lists.
 func (c *Cluster) HasTwoCopies(bodies ...Body) bool {
 	for _, body := range bodies {
 		for _, piece := range body.Pieces {
 			for _, server := range c.Servers {
-				if slices.Contains(c.Maps.GetMap().FindVolume(piece.Volume).Servers[:], server.Name) && !server.HasPiece(piece) {
+				if c.Maps.GetMap().FindVolume(piece.Volume).HasServer(server.Name) && !server.HasPiece(piece) {
 					return false
 				}
 			}
