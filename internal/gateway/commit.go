@@ -124,6 +124,9 @@ func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int
 	if isAdmitted {
 		return g.continueRequest(&write.permit, write.request.Client)
 	}
+	if bodyBytes == object.UnknownSize {
+		bodyBytes = maxBufferedBytes
+	}
 	err := g.admitRequest(&write.permit, write.request.Client, 1+int(bodyBytes/bodyBytesPerCost))
 	write.admissionWait = write.permit.GetWaitTime()
 	return err

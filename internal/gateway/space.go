@@ -17,7 +17,7 @@ func (g *Gateway) discardBody(write *pendingWrite, body io.Reader, size int64, c
 	if size > maxDiscardedBytes && g.needsSpace(write) {
 		return cause
 	}
-	write.omitBody(size, cause)
+	write.omitBody(size, cause) // storeBody corrects an unknown size.
 	return drainBody(body)
 }
 

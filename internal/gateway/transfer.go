@@ -71,14 +71,13 @@ func (t *transfer) TryStartStep(byteCount int) *flow.Permit {
 	return nil
 }
 
+func (t *transfer) GetAccessKey() string { return t.tenant.AccessKey }
+
 // uploadReader is a large body, and the limiter of its chunks.
 type uploadReader struct {
 	io.Reader
 	*transfer
 }
-
-// GetAccessKey lets the DataStore divide its memory between the senders.
-func (r uploadReader) GetAccessKey() string { return r.tenant.AccessKey }
 
 // downloadWriter is a client's connection.
 type downloadWriter struct {

@@ -58,12 +58,29 @@ func (b observedBody) Read(data []byte) (int, error) {
 	return count, err
 }
 
+// measuredBody counts the bytes of a body of an unknown size.
+type measuredBody struct {
+	digestedBody
+	size int64
+}
+
+func (b *measuredBody) Read(data []byte) (int, error) {
+	count, err := b.digestedBody.Read(data)
+	b.size += int64(count)
+	return count, err
+}
+
 // storeBody returns once body is verified and has two synced copies (P1), or was discarded because write will not be accepted.
 func (g *Gateway) storeBody(write *pendingWrite, body digestedBody, size int64) (err error) {
 	if write.needsCRCs {
 		crcs := checksum.NewCRCSet()
 		body = observedBody{body, crcs}
 		defer func() { write.Details.CRCs = crcs.Encode() }()
+	}
+	var measured *measuredBody
+	if size == object.UnknownSize {
+		measured = &measuredBody{digestedBody: body}
+		body = measured
 	}
 	switch {
 	case write.isRefused():
@@ -74,10 +91,16 @@ func (g *Gateway) storeBody(write *pendingWrite, body digestedBody, size int64) 
 	default:
 		err = g.storePieces(write, body, size)
 	}
-	if err == nil {
-		describeBody(write, body, size)
+	if err != nil {
+		return err
 	}
-	return err
+	if measured != nil {
+		size = measured.size
+	}
+	if describeBody(write, body, size); write.discardCause != nil {
+		write.omitBody(size, write.discardCause)
+	}
+	return nil
 }
 
 func (g *Gateway) storePieces(write *pendingWrite, body io.Reader, size int64) (err error) {

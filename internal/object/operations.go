@@ -2,6 +2,7 @@ package object
 
 import (
 	"io"
+	"math"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -16,6 +17,9 @@ const (
 	// MaxBucketNameBytes has applied to every release.
 	MaxBucketNameBytes = 63
 )
+
+// UnknownSize is the size of a body that declares none, until it has been read. It is above every threshold for a large body.
+const UnknownSize = math.MaxInt64
 
 // Caller describes who sent a write.
 type Caller struct {
@@ -121,7 +125,7 @@ type PutInput struct {
 	Write
 	Headers []Header
 	Body    Body
-	// Size is the declared length of Body.
+	// Size is the declared length of Body, or UnknownSize.
 	Size int64
 }
 
@@ -147,7 +151,7 @@ type PartInput struct {
 	Write
 	PartName
 	Body Body
-	// Size is the declared length of Body.
+	// Size is the declared length of Body, or UnknownSize.
 	Size int64
 	// RequireChecksum, if set, is given the upload's algorithm before Body is read. Its error refuses the part.
 	RequireChecksum func(algorithm string) error

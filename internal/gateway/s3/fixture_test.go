@@ -112,7 +112,7 @@ func (m *memoryStore) PutObject(input *object.PutInput) (object.WriteResult, err
 	if err != nil {
 		return object.WriteResult{}, err
 	}
-	version := &object.Object{Size: input.Size, ModifiedAt: 1e12, Attributes: object.Attributes{Headers: input.Headers}}
+	version := &object.Object{Size: int64(len(content)), ModifiedAt: 1e12, Attributes: object.Attributes{Headers: input.Headers}}
 	version.ETag.Digest, version.Attributes.Checksum = input.Body.GetDigests()
 	m.runLocked(func() { m.versions[input.Name], m.contents[input.Name] = version, content })
 	return object.WriteResult{ETag: version.ETag, Checksum: version.Attributes.Checksum}, nil

@@ -41,7 +41,7 @@ type payload struct {
 type payloadState struct {
 	request *request
 	source  io.Reader
-	// size is the declared length after decoding, or -1 if there is none.
+	// size is the declared length after decoding, or -1 if there is none. receiveBody replaces that.
 	size, readCount int64
 	// err is the sticky result of Read.
 	err error
@@ -218,6 +218,9 @@ func (p *payload) Read(data []byte) (int, error) {
 		p.readCount += int64(count)
 		p.updateHashes(data[:count])
 	}
+	if p.readCount > object.MaxPutBytes { // Only a body of an unknown size gets here.
+		err = errTooLarge
+	}
 	if err == nil && p.readCount == p.size {
 		err = p.readEnd()
 	}
@@ -299,7 +302,7 @@ func (p *payload) readEnd() error {
 
 func (p *payload) verifyDigests() error {
 	p.finishPipeline()
-	if p.size >= 0 && p.readCount != p.size {
+	if p.size >= 0 && p.size != object.UnknownSize && p.readCount != p.size {
 		return errIncompleteBody
 	}
 	if p.expectedSHA256 != nil && !bytes.Equal(p.sha256Hash.Sum(p.digest[:0]), p.expectedSHA256) {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 
+	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
 )
 
@@ -13,8 +14,6 @@ const (
 	smallBodyBytes = 256 << 10
 	// maxSmallEncodedBytes limits such a body with its framing. It admits unsigned chunks of one byte.
 	maxSmallEncodedBytes = 8 * smallBodyBytes
-	// maxUnsizedBytes limits a body that declares no length. It is received whole, since the Store needs its size.
-	maxUnsizedBytes = 16 << 20
 	// The buffer of a received body starts at this size at most, and grows by this factor when
 	// it is full. So a slow client holds little memory for the bytes that it has yet to send.
 	initialReceiveBytes = 32 << 10
@@ -23,8 +22,6 @@ const (
 	firstBufferBytes = 32 << 10
 )
 
-var errUnsizedTooLarge = newError(411, errMissingLength.code, "A body of more than %d bytes needs Content-Length.", maxUnsizedBytes)
-
 // receivedBody is the start of a request's body, which has been neither decoded nor hashed.
 type receivedBody struct {
 	// data is nil once all of its bytes are consumed. Its capacity is charged to the request's memory.
@@ -32,7 +29,7 @@ type receivedBody struct {
 	offset int
 }
 
-// receiveBody receives the whole body if it is small or declares no length, and then sets its size.
+// receiveBody receives the whole body if it is small, and sets the size of one that declares none, if necessary to object.UnknownSize.
 // So a slow client holds nothing in the Store, and a request that the Store refuses costs no hashing.
 // It returns tooLarge if the size exceeds maxBytes.
 func (r *request) receiveBody(body *payload, maxBytes int64, tooLarge error) error {
@@ -58,13 +55,13 @@ func (r *request) receiveBody(body *payload, maxBytes int64, tooLarge error) err
 	case body.size >= 0:
 		return r.receiveSmallBody(body.size)
 	}
-	if err := r.receiveBytes(int(min(maxBytes, maxUnsizedBytes)) + 1); err != nil {
+	if err := r.receiveBytes(int(min(maxBytes, smallBodyBytes)) + 1); err != nil {
 		return err
 	}
 	if body.size = int64(len(r.received.data.GetBytes())); body.size > maxBytes {
 		return tooLarge
-	} else if body.size > maxUnsizedBytes {
-		return errUnsizedTooLarge
+	} else if body.size > smallBodyBytes {
+		body.size, body.pipeline = object.UnknownSize, r.server.startPipeline(body.md5Hash)
 	}
 	return nil
 }

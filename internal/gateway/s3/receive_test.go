@@ -66,12 +66,12 @@ func (f *fixture) sendUnsized(method, body string, headers ...string) reply {
 
 func TestBodiesWithoutALength(t *testing.T) {
 	f := startFixture(t)
-	for _, size := range []int{0, 1, initialReceiveBytes, smallBodyBytes + 1, maxUnsizedBytes} {
+	for _, size := range []int{0, 1, initialReceiveBytes, smallBodyBytes, smallBodyBytes + 1, 16 << 20, 17 << 20} {
 		content := strings.Repeat("a", size)
 		f.sendUnsized("PUT", content).requireStatus(t, 200, "")
 		require.True(t, content == f.sendSigned("GET", "/bucket/key", "").body, "size=%d", size)
 	}
-	f.sendUnsized("PUT", strings.Repeat("a", maxUnsizedBytes+1)).requireStatus(t, 411, "MissingContentLength")
+	f.sendUnsized("PUT", strings.Repeat("a", 17<<20), "x-amz-content-sha256: "+hashPayload("other")).requireStatus(t, 400, "XAmzContentSHA256Mismatch")
 	f.sendUnsized("PUT", "body", "x-amz-content-sha256: "+hashPayload("other")).requireStatus(t, 400, "XAmzContentSHA256Mismatch")
 
 	headers := []string{"Content-Type: " + patchMediaType, "Idempotency-Key: id"}

@@ -30,8 +30,8 @@ type Gate struct {
 	// inFlightCost includes resumedCost, the part that was admitted from resumed.
 	inFlightCost, resumedCost int
 	waitingCost               int
-	// transferCost is the part of inFlightCost whose permits have IsTransferStep set.
-	transferCost int
+	// steps covers the part of inFlightCost whose permits have IsTransferStep set.
+	steps stepWindow
 	// resumed has the waiters whose permit was suspended, and tenants all others.
 	tenants, resumed share
 	// refusable holds the waiters that start a request, in order of arrival.
@@ -90,7 +90,7 @@ func (g *Gate) acquire(permit *Permit, kind entryKind, timeout time.Duration) (e
 	now := g.runtime.Now()
 	permit.isResumed = kind == entryResumed
 	g.mutex.Lock()
-	if g.hasRoom() && g.tenants.waitingCost == 0 && !permit.isResumed {
+	if g.hasRoom(now) && g.tenants.waitingCost == 0 && !permit.isResumed {
 		g.grant(permit, now)
 		g.mutex.Unlock()
 		return nil
@@ -144,12 +144,16 @@ func (g *Gate) extendWait(waiting *waiter, kind entryKind, startedAt, timeout ti
 	return max(startedAt, g.lastCompletionAt) + timeout - g.runtime.Now()
 }
 
-// tryAcquire takes permit only if nothing waits.
+// tryAcquire takes permit only if nothing waits, or if it is a step whose tenant is below its share and has no waiter.
+// Such steps may double the limit, since a transfer that reads ahead cannot wait for its turn.
 func (g *Gate) tryAcquire(permit *Permit) bool {
 	now := g.runtime.Now()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	isGranted := g.hasRoom() && g.waitingCost == 0
+	isGranted := g.hasRoom(now) && g.waitingCost == 0
+	if !isGranted && permit.IsTransferStep && float64(g.steps.inFlightCost) < 2*g.steps.getLimit(g.window.size, now) {
+		isGranted = !g.tenants.hasWaiter(permit.Tenant) && g.steps.isBelowShare(permit.Tenant)
+	}
 	if isGranted {
 		permit.isResumed = false
 		g.grant(permit, now)
@@ -157,7 +161,9 @@ func (g *Gate) tryAcquire(permit *Permit) bool {
 	return isGranted
 }
 
-func (g *Gate) hasRoom() bool { return float64(g.inFlightCost) < g.window.size }
+func (g *Gate) hasRoom(now time.Duration) bool {
+	return float64(g.inFlightCost) < g.window.size && float64(g.steps.inFlightCost) < g.steps.getLimit(g.window.size, now)
+}
 
 func (g *Gate) grant(permit *Permit, now time.Duration) {
 	permit.gate, permit.grantedAt, permit.others = g, now, g.window.measureLoad(g.inFlightCost)
@@ -166,7 +172,7 @@ func (g *Gate) grant(permit *Permit, now time.Duration) {
 	}
 	g.inFlightCost += permit.Cost
 	if permit.IsTransferStep {
-		g.transferCost += permit.Cost
+		g.steps.startStep(permit, now)
 	}
 	if permit.isResumed {
 		g.resumedCost += permit.Cost
@@ -203,7 +209,7 @@ func (g *Gate) finishWaiter(finished *waiter, err error) {
 }
 
 func (g *Gate) grantWaiters(now time.Duration) {
-	for g.hasRoom() {
+	for g.hasRoom(now) {
 		var selected *waiter
 		switch {
 		// The backlog of a handoff may match the other work in flight, so it at most doubles that work's latency.
@@ -218,7 +224,7 @@ func (g *Gate) grantWaiters(now time.Duration) {
 		g.finishWaiter(selected, nil)
 	}
 	// One step of a transfer can fill the window for longer than a new request may wait, so those keep spareWindow beside the steps.
-	for g.refusable.Len() > 0 && g.transferCost > 0 && g.inFlightCost-g.transferCost < spareWindow {
+	for g.refusable.Len() > 0 && g.steps.inFlightCost > 0 && g.inFlightCost-g.steps.inFlightCost < spareWindow {
 		oldest := g.refusable.Front().Value.(*waiter)
 		g.grant(oldest.permit, now)
 		g.finishWaiter(oldest, nil)
@@ -240,7 +246,7 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 	defer g.mutex.Unlock()
 	g.inFlightCost -= permit.Cost
 	if permit.IsTransferStep {
-		g.transferCost -= permit.Cost
+		g.steps.inFlightCost -= permit.Cost
 	}
 	if permit.isResumed {
 		g.resumedCost -= permit.Cost
@@ -250,11 +256,14 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 	case exitCompleted:
 		var elapsed time.Duration
 		// While steps alone fill the window, a request beside them makes no room for a waiting step.
-		if permit.IsTransferStep || float64(g.transferCost) < g.window.size {
+		if permit.IsTransferStep || float64(g.steps.inFlightCost) < g.window.size {
 			elapsed = g.recordProgress(now)
 		}
 		g.window.addSample(float64(permit.Cost), permit.others, now-permit.grantedAt, permit.QueueTime, elapsed)
 		g.trend.addSample(g.progressTime, permit.Cost, g.waitingCost, g.inFlightCost, g.window.size)
+		if permit.IsTransferStep {
+			g.steps.addSample(permit, now)
+		}
 	case exitOverloaded:
 		g.window.shrink(float64(permit.Cost))
 	}

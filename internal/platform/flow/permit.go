@@ -32,7 +32,9 @@ type Permit struct {
 	gate      *Gate
 	grantedAt time.Duration
 	others    load
-	isResumed bool
+	// otherStepCost is the cost of the steps that were in flight when a step was granted.
+	otherStepCost int
+	isResumed     bool
 	// waitTime is how long the permit last queued in a Gate.
 	waitTime time.Duration
 }
@@ -55,7 +57,7 @@ func (p *Permit) Join(timeout time.Duration) error {
 	return p.Destination.FindGate().acquire(p, entryJoining, timeout)
 }
 
-// TryAcquire takes the permit if that delays nobody, and reports whether it has.
+// TryAcquire takes the permit if that delays nobody beyond an equal share, and reports whether it has.
 func (p *Permit) TryAcquire() bool { return p.Destination.FindGate().tryAcquire(p) }
 
 // IsBelowShare reports whether Shedder.Admit has found the gateway busy, and the permit's tenant below an equal share of it.

@@ -28,9 +28,9 @@ type waiter struct {
 type share struct {
 	parent *share
 	name   string
-	// turn is the position in parent.rotation, and debt the number of turns that the node must skip.
-	turn *list.Element
-	debt int
+	// turn is the position in parent.rotation, and skipCount the number of turns that the node must skip.
+	turn      *list.Element
+	skipCount int
 	// waitingCost covers the whole subtree.
 	waitingCost int
 
@@ -60,6 +60,16 @@ func (s *share) findLeaf(tenant Tenant) *share {
 	return s
 }
 
+// hasWaiter reports whether tenant has a leaf below the root s.
+func (s *share) hasWaiter(tenant Tenant) bool {
+	for _, name := range tenant.getPath() {
+		if s = s.children[name]; s == nil {
+			return false
+		}
+	}
+	return true
+}
+
 // selectWaiter returns the waiter whose turn it is, and charges its cost. s must not be empty.
 func (s *share) selectWaiter() *waiter {
 	switch {
@@ -73,12 +83,12 @@ func (s *share) selectWaiter() *waiter {
 	for {
 		child := s.rotation.Front().Value.(*share)
 		s.rotation.MoveToBack(child.turn)
-		if child.debt <= 0 || s.rotation.Len() == 1 {
+		if child.skipCount <= 0 || s.rotation.Len() == 1 {
 			selected := child.selectWaiter()
-			child.debt = selected.permit.Cost - 1
+			child.skipCount = selected.permit.Cost - 1
 			return selected
 		}
-		child.debt--
+		child.skipCount--
 	}
 }
 

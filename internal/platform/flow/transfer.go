@@ -12,6 +12,8 @@ type TransferLimiter interface {
 	StartStep(byteCount int) (*Permit, error)
 	// TryStartStep returns nil if the step would have to wait.
 	TryStartStep(byteCount int) *Permit
+	// GetAccessKey names the sender, so that memory can be divided between senders.
+	GetAccessKey() string
 }
 
 // FinishStep releases the permit of a step, which may be nil. A step that has failed lowers the limit, and is no progress.

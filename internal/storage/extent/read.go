@@ -166,7 +166,7 @@ func (r *streamReader) requestSegments() error {
 		}
 		next := pendingSegment{segment: getSegment(r.pieces[0], r.offset, r.unrequestedBytes, chunkRecordCount)}
 		switch capacity := int64(buffer.GetCapacity(int(next.getRequest().RecordCount) * record.Size)); {
-		case c.memory.readAhead.Acquire(capacity, 0):
+		case c.memory.readAhead.acquireMemory(getAccessKey(r.limiter), capacity, 0):
 			next.memoryBytes = capacity
 		case len(r.pending) > 0:
 			return nil
@@ -175,7 +175,7 @@ func (r *streamReader) requestSegments() error {
 		}
 		var err error
 		if next.fetch, err = r.startSegment(next.segment); next.fetch == nil {
-			c.memory.readAhead.Release(next.memoryBytes)
+			c.memory.readAhead.releaseMemory(getAccessKey(r.limiter), next.memoryBytes)
 			return err
 		}
 		r.pending = append(r.pending, next)
@@ -239,7 +239,7 @@ func (r *streamReader) ResumeRead() bool {
 
 func (r *streamReader) releaseCurrent() {
 	r.current.Release()
-	r.client.memory.readAhead.Release(r.currentMemoryBytes)
+	r.client.memory.readAhead.releaseMemory(getAccessKey(r.limiter), r.currentMemoryBytes)
 	r.current, r.currentMemoryBytes, r.unread = nil, 0, nil
 }
 
@@ -276,7 +276,7 @@ func (r *streamReader) WriteTo(writer io.Writer) (int64, error) {
 func (r *streamReader) Close() error {
 	r.releaseCurrent()
 	for _, abandoned := range r.pending {
-		r.client.memory.readAhead.Release(abandoned.memoryBytes)
+		r.client.memory.readAhead.releaseMemory(getAccessKey(r.limiter), abandoned.memoryBytes)
 	}
 	r.client.reader.holds.releaseVolumes(r.heldVolumes)
 	r.pending, r.heldVolumes, r.err = nil, nil, fs.ErrClosed

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tenure/internal/platform/buffer"
-	"tenure/internal/platform/flow"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -29,9 +28,9 @@ const (
 type stagingArea struct {
 	runtime        sched.Runtime
 	arrivingMemory *sched.Semaphore
-	slowMemory     *sched.Semaphore
-	slowShares     flow.MemoryShares
-	timeout        time.Duration
+	// slowMemory is divided between access keys, since stalled transfers can fill arrivingMemory too.
+	slowMemory *sharedBudget
+	timeout    time.Duration
 }
 
 // stagedBytes is one transfer: a chunk of a large body.
@@ -40,19 +39,21 @@ type stagedBytes struct {
 	segments []*buffer.Buffer
 	// arrivingBytes and slowBytes are the transfer's shares of the two budgets.
 	arrivingBytes, slowBytes int64
-	account                  flow.MemoryAccount
+	accessKey                string
+	// length is the sum of the lengths of segments.
+	length int
 }
 
-// fill reads length bytes of body into staged. The caller releases staged, even after an error.
+// fill reads length bytes of body into staged, or returns errShortBody after fewer. The caller releases staged, even after an error.
 func (a *stagingArea) fill(staged *stagedBytes, body io.Reader, length int) error {
 	startedAt := a.runtime.Now()
-	staged.segments = make([]*buffer.Buffer, 0, length/segmentBytes+1)
+	staged.segments, staged.accessKey = make([]*buffer.Buffer, 0, length/segmentBytes+1), getAccessKey(body)
 	for offset := 0; offset < length; offset += segmentBytes {
 		switch {
 		case offset == 0 || staged.slowBytes > 0:
 		case a.runtime.Now()-startedAt < slowArrivalThreshold && a.arrivingMemory.Acquire(segmentBytes, 0):
 			staged.arrivingBytes += segmentBytes
-		case a.acquireSlowMemory(staged, body, int64(length)):
+		case a.slowMemory.acquireMemory(staged.accessKey, int64(length), a.timeout):
 			a.arrivingMemory.Release(staged.arrivingBytes)
 			staged.arrivingBytes, staged.slowBytes = 0, int64(length)
 		default:
@@ -60,25 +61,12 @@ func (a *stagingArea) fill(staged *stagedBytes, body io.Reader, length int) erro
 		}
 		segment := buffer.Allocate(min(length-offset, segmentBytes))
 		staged.segments = append(staged.segments, segment)
-		if err := readFull(body, segment.Bytes); err != nil {
+		count, err := readFull(body, segment.Bytes)
+		if segment.Bytes, staged.length = segment.Bytes[:count], staged.length+count; err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// acquireSlowMemory waits within the share of body's access key, since stalled transfers can fill arrivingMemory too.
-func (a *stagingArea) acquireSlowMemory(staged *stagedBytes, body io.Reader, byteCount int64) bool {
-	if owned, hasOwner := body.(interface{ GetAccessKey() string }); hasOwner {
-		staged.account.AccessKey = owned.GetAccessKey()
-	}
-	return a.slowShares.Reserve(a.runtime, flow.MemoryRequest{Account: staged.account, ByteCount: byteCount, Take: func(headroomBytes int64) bool {
-		isAcquired := a.slowMemory.Acquire(byteCount+headroomBytes, 0)
-		if isAcquired {
-			a.slowMemory.Release(headroomBytes)
-		}
-		return isAcquired
-	}}, a.timeout)
 }
 
 func (a *stagingArea) release(staged *stagedBytes) {
@@ -86,6 +74,5 @@ func (a *stagingArea) release(staged *stagedBytes) {
 		segment.Release()
 	}
 	a.arrivingMemory.Release(staged.arrivingBytes)
-	a.slowMemory.Release(staged.slowBytes)
-	a.slowShares.Release(staged.account, staged.slowBytes)
+	a.slowMemory.releaseMemory(staged.accessKey, staged.slowBytes)
 }

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"errors"
 	"io"
 	"slices"
 
@@ -40,6 +41,31 @@ func (r *reservation) recordFailure(err error) {
 	}
 }
 
+// chunkSource is a large body that is being cut into chunks.
+type chunkSource struct {
+	body io.Reader
+	// size may be object.UnknownSize. offset is the count of bytes that have been read.
+	size, offset int64
+	// announcedCount is the sum of the results of announceRecords.
+	announcedCount int64
+	isFinished     bool
+}
+
+// announceRecords returns the number of further records for which the body needs addresses. For an unknown size it doubles
+// their total when they run out, so a body has few pieces, and leaves at most as many addresses unused as it fills.
+func (s *chunkSource) announceRecords() int64 {
+	totalCount := s.announcedCount
+	switch readCount := record.GetCount(s.offset); {
+	case s.size != object.UnknownSize:
+		totalCount = record.GetCount(s.size)
+	case readCount > totalCount:
+		totalCount = max(readCount, 2*totalCount)
+	}
+	addedCount := totalCount - s.announcedCount
+	s.announcedCount = totalCount
+	return addedCount
+}
+
 // streamWriter writes the bodies that are too large for a batch.
 type streamWriter struct {
 	runtime  sched.Runtime
@@ -69,7 +95,7 @@ func (w *streamWriter) listVolumes() []clustermap.VolumeID {
 func (w *streamWriter) writeStream(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error) {
 	var pieces []object.Piece
 	var inFlight []*chunkWrite
-	reserved := &reservation{unplacedCount: record.GetCount(size)}
+	source, reserved := &chunkSource{body: body, size: size}, &reservation{}
 	w.appender.mutex.Lock()
 	w.reservations = append(w.reservations, reserved)
 	w.appender.mutex.Unlock()
@@ -78,15 +104,14 @@ func (w *streamWriter) writeStream(body io.Reader, size int64, class clustermap.
 		defer w.appender.mutex.Unlock()
 		w.reservations = slices.DeleteFunc(w.reservations, func(other *reservation) bool { return other == reserved })
 	}()
-	for remaining := size; remaining > 0 || len(inFlight) > 0; {
-		if remaining > 0 && len(inFlight) < w.options.StreamDepth && reserved.firstErr.Load() == nil && (len(inFlight) == 0 || !inFlight[0].mayBeRefused) {
-			length, isFirst := min(remaining, chunkPayloadBytes), remaining == size
-			remaining -= length
-			chunk, err := w.startChunk(body, int(length), isFirst, remaining == 0, class, reserved)
+	for !source.isFinished || len(inFlight) > 0 {
+		if !source.isFinished && len(inFlight) < w.options.StreamDepth && reserved.firstErr.Load() == nil && (len(inFlight) == 0 || !inFlight[0].mayBeRefused) {
+			chunk, err := w.startChunk(source, class, reserved)
 			if err != nil {
 				return nil, err
+			} else if chunk != nil {
+				inFlight = append(inFlight, chunk)
 			}
-			inFlight = append(inFlight, chunk)
 			continue
 		}
 		chunk := inFlight[0]
@@ -99,18 +124,25 @@ func (w *streamWriter) writeStream(body io.Reader, size int64, class clustermap.
 	return pieces, nil
 }
 
-func (w *streamWriter) startChunk(body io.Reader, length int, isFirst, isLast bool, class clustermap.VolumeClass, reserved *reservation) (*chunkWrite, error) {
-	records, checksum, permit, err := w.receiveChunk(body, length, isLast)
+// startChunk returns nil and no error if a body of an unknown size has ended with the previous chunk.
+func (w *streamWriter) startChunk(source *chunkSource, class clustermap.VolumeClass, reserved *reservation) (*chunkWrite, error) {
+	offset := source.offset
+	records, checksum, permit, err := w.receiveChunk(source)
 	if err != nil {
 		return nil, err
 	}
-	capacity := int64(cap(records.Bytes))
-	bodyCount := 0
-	if isLast {
-		bodyCount = 1
+	length, isFirst := int(source.offset-offset), offset == 0
+	w.appender.mutex.Lock()
+	if reserved.unplacedCount += source.announceRecords(); source.isFinished {
+		w.appender.statistics.WriteCount++
 	}
+	w.appender.mutex.Unlock()
+	if length == 0 {
+		return nil, nil
+	}
+	capacity := int64(cap(records.Bytes))
 	chunk := &chunkWrite{done: w.runtime.NewSignal()}
-	started := &upload{class: class, records: records, bodyCount: bodyCount, reservation: reserved, permit: permit, isFirst: isFirst}
+	started := &upload{class: class, records: records, reservation: reserved, permit: permit, isFirst: isFirst}
 	started.done = func(address record.Address, err error) {
 		if w.window.Release(capacity); permit != nil {
 			permit.QueueTime = started.slotWait
@@ -126,16 +158,23 @@ func (w *streamWriter) startChunk(body io.Reader, length int, isFirst, isLast bo
 	return chunk, nil
 }
 
-// receiveChunk reads length bytes of body, and then acquires a permit, if body is a flow.TransferLimiter, and
-// the capacity of their records from w.window. It returns their records, and the checksum of a piece that starts with them.
-func (w *streamWriter) receiveChunk(body io.Reader, length int, isLast bool) (records *buffer.Buffer, checksum uint32, permit *flow.Permit, err error) {
+// receiveChunk reads the next chunk of source, and then acquires a permit, if the body is a flow.TransferLimiter, and the capacity
+// of its records from w.window. It returns its records, and the checksum of a piece that starts with them. An empty chunk has neither.
+func (w *streamWriter) receiveChunk(source *chunkSource) (records *buffer.Buffer, checksum uint32, permit *flow.Permit, err error) {
 	var staged stagedBytes
 	defer w.staging.release(&staged)
-	if err = w.staging.fill(&staged, body, length); err == nil && isLast {
-		err = readEnd(body, make([]byte, 1))
+	err = w.staging.fill(&staged, source.body, int(min(source.size-source.offset, chunkPayloadBytes)))
+	length := staged.length
+	if source.offset += int64(length); source.size == object.UnknownSize && errors.Is(err, errShortBody) {
+		source.isFinished, err = true, nil
+	} else if source.offset == source.size && err == nil {
+		source.isFinished, err = true, readEnd(source.body, make([]byte, 1))
+	}
+	if length == 0 {
+		return nil, 0, nil, err
 	}
 	waitStart := w.runtime.Now()
-	if limiter, isLimited := body.(flow.TransferLimiter); isLimited && err == nil {
+	if limiter, isLimited := source.body.(flow.TransferLimiter); isLimited && err == nil {
 		permit, err = limiter.StartStep(length)
 	}
 	if err != nil {

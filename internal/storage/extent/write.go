@@ -16,7 +16,7 @@ import (
 	"tenure/internal/storage/record"
 )
 
-// Write reads body, which must hold exactly size bytes, to io.EOF. It returns
+// Write reads body, which must hold exactly size bytes unless that is object.UnknownSize, to io.EOF. It returns
 // once every replica of a volume has synced each byte (P1). An empty body has no
 // pieces. An error of body is returned wrapped. After object.ErrInsufficientStorage, any part of body may be unread.
 // If a large body is a flow.TransferLimiter, each of its chunks is a step, and flow.ErrRefused means that a storage server has refused the first.
@@ -69,7 +69,7 @@ func (c *Client) writeSmallBody(body io.Reader, size int, class clustermap.Volum
 	if write.data == nil {
 		received := buffer.Allocate(size)
 		defer received.Release()
-		if err = readFull(body, received.Bytes); err == nil {
+		if _, err = readFull(body, received.Bytes); err == nil {
 			err = readEnd(body, write.scratch[:])
 		}
 		if write.data = received.Bytes; err != nil {
@@ -91,18 +91,21 @@ func (c *Client) writeSmallBody(body io.Reader, size int, class clustermap.Volum
 	return []object.Piece{piece}, nil
 }
 
-// readFull differs from io.ReadFull in keeping an error that arrives with the last bytes.
-func readFull(body io.Reader, data []byte) error {
-	for len(data) > 0 {
-		count, err := body.Read(data)
-		if data = data[count:]; errors.Is(err, io.EOF) && len(data) > 0 {
-			return fmt.Errorf("read the body: %w", io.ErrUnexpectedEOF)
+// errShortBody means that a body has ended before the requested bytes.
+var errShortBody = fmt.Errorf("read the body: %w", io.ErrUnexpectedEOF)
+
+// readFull differs from io.ReadFull in keeping an error that arrives with the last bytes. It returns errShortBody only after io.EOF.
+func readFull(body io.Reader, data []byte) (filled int, err error) {
+	for filled < len(data) {
+		count, err := body.Read(data[filled:])
+		if filled += count; errors.Is(err, io.EOF) && filled < len(data) {
+			return filled, errShortBody
 		}
 		if err != nil && !errors.Is(err, io.EOF) {
-			return fmt.Errorf("read the body: %w", err)
+			return filled, fmt.Errorf("read the body: %w", err)
 		}
 	}
-	return nil
+	return filled, nil
 }
 
 // readEnd returns nil if body is at io.EOF, which is when a request body has verified its digests.
