@@ -60,6 +60,8 @@ func newRootCommand(version string) *cobra.Command {
 		newUpCommand(),
 		newInitCommand(),
 		newCreateCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 		newBenchCommand(),
 		newVerifyCommand(),
 		newRoleCommand(config.RoleGateway, "Run a gateway, which serves S3"),
@@ -88,12 +90,22 @@ func getModuleVersion() string {
 
 // addConfigFlag adds --config to command and its subcommands, and returns a function that loads the selected file.
 func addConfigFlag(command *cobra.Command) func() (*config.Config, error) {
-	path := command.PersistentFlags().StringP("config", "c", "", "configuration file, or its directory (default $TENURE_CONFIG, or else "+defaultDirectory+")")
+	getPath := addConfigPathFlag(command)
 	return func() (*config.Config, error) {
-		settings, err := config.Load(cmp.Or(*path, os.Getenv("TENURE_CONFIG"), defaultDirectory))
-		if errors.Is(err, fs.ErrNotExist) {
-			err = fmt.Errorf("%w; pass --config with the file that 'tenure init' or 'tenure up' wrote", err)
-		}
-		return settings, err
+		settings, err := config.Load(getPath())
+		return settings, explainConfigError(err)
 	}
+}
+
+// addConfigPathFlag is addConfigFlag for a command that needs the selected path.
+func addConfigPathFlag(command *cobra.Command) (getPath func() string) {
+	path := command.PersistentFlags().StringP("config", "c", "", "configuration file, or its directory (default $TENURE_CONFIG, or else "+defaultDirectory+")")
+	return func() string { return cmp.Or(*path, os.Getenv("TENURE_CONFIG"), defaultDirectory) }
+}
+
+func explainConfigError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; pass --config with the file that 'tenure init' or 'tenure up' wrote", err)
+	}
+	return err
 }

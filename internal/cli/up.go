@@ -94,6 +94,12 @@ func runLocalCluster(ctx context.Context, options localcluster.Options, stdout, 
 	if !slices.ContainsFunc(cluster.GetProcesses(config.RoleBackend), func(process *localcluster.Process) bool { return !datadir.IsBlank(process.DataDirectory) }) {
 		return fmt.Errorf("%s belongs to an existing cluster, but every backend directory is missing or empty; restore them, or delete %s to start a new cluster", cluster.ConfigPath, cluster.Directory)
 	}
+	if !slices.ContainsFunc(cluster.GetProcesses(config.RoleBackend), func(process *localcluster.Process) bool {
+		isCopy, _ := datadir.IsCopy(process.DataDirectory) // The node reports an error.
+		return !isCopy
+	}) {
+		return fmt.Errorf("%s was copied or unpacked from a backup; run 'tenure restore --config %s' first", cluster.Directory, cluster.Directory)
+	}
 	if err := cluster.CheckPorts(); err != nil {
 		return fmt.Errorf("%w; stop the program that uses the port, or pass another --base-port", err)
 	}

@@ -93,7 +93,7 @@ func Run(settings *config.Config, self config.Node, arguments Arguments, signals
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go p.borrowIdleCores(ctx, plan)
-	running, err := p.startService(ctx)
+	running, err := p.startOnDirectory(ctx)
 	if err != nil {
 		return err
 	}
@@ -101,7 +101,6 @@ func Run(settings *config.Config, self config.Node, arguments Arguments, signals
 		go p.runIdentityScrub(ctx)
 	}
 	go reloadOnHangup(hangups, running, logger)
-	go p.exitIfLayoutIsAbandoned(ctx, running)
 	p.handleProbes(running)
 	go p.Transport.Serve(listener)
 	if err := p.serveMonitoring(running); err != nil {
@@ -169,7 +168,7 @@ func (p *process) handleProbes(running service) {
 		}
 		if gateway, ok := running.(*gatewayService); ok {
 			report.Traffic = gateway.traffic.getWindow()
-		} else if storage, ok := running.(*storageService); ok {
+		} else if storage, ok := getStartedService(running).(*storageService); ok {
 			report.LostRecordCount = storage.Server.GetStatistics().LostRecordCount
 		}
 		return report

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -115,7 +114,7 @@ func TestRefusedExclusionAppliesOnNoPeer(t *testing.T) {
 	first, second := f.FindProcess("backend-1"), f.FindProcess("backend-2")
 	f.crashAllAtOnce()
 	snapshot := second.DataDirectory + ".snapshot"
-	require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", "--sparse=always", second.DataDirectory, snapshot).Run())
+	clustertest.SnapshotDirectory(t, second.DataDirectory, snapshot)
 	f.StartAll()
 	f.crashAllAtOnce()
 	require.NoError(t, errors.Join(os.RemoveAll(second.DataDirectory), os.Rename(snapshot, second.DataDirectory), first.Start(), second.Start()))

@@ -3,12 +3,12 @@ package identity
 import (
 	"net/http"
 	"os"
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/tools/s3client"
@@ -120,9 +120,7 @@ func TestReplicaSetWaitsForItsOwnDisks(t *testing.T) {
 
 func TestNoMapFormsOverStorageOfFormat1(t *testing.T) {
 	t.Parallel()
-	directory := t.TempDir()
-	output, err := exec.Command("tar", "-C", directory, "-xzf", "../operations/testdata/format-1-ordered.tar.gz").CombinedOutput()
-	require.NoError(t, err, string(output))
+	directory := clustertest.UnpackCluster(t, "../operations/testdata/format-1-ordered.tar.gz")
 	f := createFixture(t, localcluster.Options{Directory: directory})
 	mount := f.unmountDisks(f.GetProcesses(config.RoleBackend)...)
 	f.startStopped()

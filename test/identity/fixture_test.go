@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -186,11 +185,11 @@ func moveNode(t *testing.T, directory string) func(*config.Config, *config.Node)
 	}
 }
 
+// copyDirectory returns the path of a snapshot, which a node does not recognize as a copy.
 func (f *fixture) copyDirectory(path string) string {
 	f.t.Helper()
 	copyPath := filepath.Join(f.t.TempDir(), "copy")
-	output, err := exec.Command("cp", "-a", "--sparse=always", path, copyPath).CombinedOutput()
-	require.NoError(f.t, err, string(output))
+	clustertest.SnapshotDirectory(f.t, path, copyPath)
 	return copyPath
 }
 

@@ -20,6 +20,7 @@ import (
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
 	"tenure/internal/node/config"
+	"tenure/internal/node/datadir"
 	"tenure/internal/tools/s3client"
 )
 
@@ -57,10 +58,16 @@ func readBackupSteps(t *testing.T, heading string) [][]string {
 	_, section, _ := strings.Cut(readRepositoryFile(t, "docs/backup.md"), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	section = strings.ReplaceAll(section, "-o tenure", fmt.Sprint("-o ", os.Getuid()))
-	steps := regexp.MustCompile("(?s)\n\\d\\. On (one|every) host.*?```sh\n(.*?)```").FindAllStringSubmatch(section, -1)
+	steps := regexp.MustCompile("(?s)\n\\d+\\. On (one|every) host.*?```sh\n(.*?)```").FindAllStringSubmatch(section, -1)
 	require.Len(t, steps, strings.Count(section, "```sh"))
 	require.NotEmpty(t, steps)
 	return steps
+}
+
+// readFileStep returns the script under heading that packs or unpacks the files.
+func readFileStep(t *testing.T, heading string) string {
+	steps := readBackupSteps(t, heading)
+	return steps[slices.IndexFunc(steps, func(step []string) bool { return strings.Contains(step[2], " tar ") })][2]
 }
 
 // runProcedure runs the numbered steps under heading in docs/backup.md. It calls afterStep with the number of each.
@@ -81,6 +88,7 @@ func (s *backupSite) runProcedure(heading string, afterStep func(number int), sk
 			command := exec.CommandContext(s.t.Context(), "bash", "-euo", "pipefail", "-c", `tenure() { "$EXECUTABLE" "$@"; }`+"\n"+script)
 			command.Env = append(os.Environ(), "EXECUTABLE="+s.Executable, "TENURE_CONFIG="+s.ConfigPath,
 				"DATA_ROOT="+filepath.Join(s.directory, "data", host), "BACKUP="+filepath.Join(s.directory, "backup", host),
+				"BACKUP_ID=first", "RESTORE="+filepath.Join(s.directory, "restore"),
 				"DATA_DIRS="+strings.ReplaceAll("storage-N backend-N", "N", strings.TrimPrefix(host, "host-")))
 			output, err := command.CombinedOutput()
 			require.NoError(s.t, err, "%s\n%s", script, output)
@@ -126,7 +134,7 @@ func TestBackUpAndRestore(t *testing.T) {
 				require.NoError(t, os.RemoveAll(filepath.Join(site.directory, "data")))
 				require.NoError(t, os.Remove(site.ConfigPath))
 			} else { // An earlier restore has left the files that it set aside.
-				site.runProcedure("Restore", func(int) {}, 7)
+				site.runProcedure("Restore", func(int) {}, 10)
 				require.Equal(t, http.StatusOK, createObject(t, administrator, "later"))
 			}
 			site.runProcedure("Restore", func(number int) {
@@ -138,6 +146,7 @@ func TestBackUpAndRestore(t *testing.T) {
 
 			restored, err := config.Load(site.ConfigPath)
 			require.NoError(t, err)
+			require.NotEqual(t, site.Config.Cluster.ID, restored.Cluster.ID)
 			runner := newClient(t, []string{"http://" + restored.GetNodes(config.RoleGateway)[0].S3Address}, "bucket", "runner", secret)
 			requireObjects(t, runner, keys...)
 			require.Equal(t, etag, sendRequest(t, runner, s3client.Request{Method: http.MethodHead, Key: "manifest"}).ETag)
@@ -152,7 +161,7 @@ func TestBackUpAndRestore(t *testing.T) {
 
 // The steps run without `sh -e`, as in an operator's shell.
 func TestIncompleteBackupFailsAndDoesNotVerify(t *testing.T) {
-	copyScript, verifyScript := readBackupSteps(t, "Back up")[3][2], readBackupSteps(t, "Restore")[0][2]
+	copyScript, verifyScript := readFileStep(t, "Back up"), readBackupSteps(t, "Restore")[0][2]
 	for _, isDiskPresent := range []bool{true, false} {
 		directory := t.TempDir()
 		configPath, dataRoot, disk := filepath.Join(directory, "tenure.toml"), filepath.Join(directory, "data"), filepath.Join(directory, "disk")
@@ -171,7 +180,7 @@ func TestIncompleteBackupFailsAndDoesNotVerify(t *testing.T) {
 
 // The current user stands for tenure. Only root can give the backup the user ID that tenure had on the lost machine.
 func TestRestoreOfTheFilesOnANewMachine(t *testing.T) {
-	copyScript, restoreScript := readBackupSteps(t, "Back up")[3][2], readBackupSteps(t, "Restore")[3][2]
+	copyScript, restoreScript := readFileStep(t, "Back up"), readFileStep(t, "Restore")
 	for _, dataDirectory := range []string{"storage-1", "."} {
 		directory := t.TempDir()
 		configPath, dataRoot, backup := filepath.Join(directory, "tenure.toml"), filepath.Join(directory, "data"), filepath.Join(directory, "backup")
@@ -187,12 +196,15 @@ func TestRestoreOfTheFilesOnANewMachine(t *testing.T) {
 }
 
 func createDataDirectory(t *testing.T, directory string) {
-	require.NoError(t, errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(filepath.Join(directory, "identity.json"), nil, 0o600)))
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	for _, name := range []string{"identity.json", datadir.BackupIDFileName} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+	}
 }
 
-// runFileStep runs step 4 under heading on the files tenure.toml, fstab, data and backup in directory.
+// runFileStep runs readFileStep(heading) on the files tenure.toml, fstab, data and backup in directory.
 func runFileStep(t *testing.T, heading, directory, dataDirectories string) error {
-	command := exec.CommandContext(t.Context(), "bash", "-c", readBackupSteps(t, heading)[3][2])
+	command := exec.CommandContext(t.Context(), "bash", "-c", readFileStep(t, heading))
 	command.Env = append(os.Environ(), "TENURE_CONFIG="+directory+"/tenure.toml", "LIBMOUNT_FSTAB="+directory+"/fstab",
 		"DATA_ROOT="+directory+"/data", "BACKUP="+directory+"/backup", "DATA_DIRS="+dataDirectories)
 	output, err := command.CombinedOutput()

@@ -71,19 +71,33 @@ func TestOpenFixtures(t *testing.T) {
 	require.NoError(t, err)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			directory := t.TempDir()
-			output, err := exec.Command("tar", "-C", directory, "-xzf", path).CombinedOutput()
-			require.NoError(t, err, string(output))
-			cluster := clustertest.Start(t, localcluster.Options{Directory: directory})
-			client := cluster.NewClient("bucket")
-			for index := 1; index < fixtureObjectCount; index++ {
-				requireObjects(t, client, fmt.Sprintf("object-%d", index))
-			}
-			require.Equal(t, http.StatusNotFound, sendRequest(t, client, s3client.Request{Method: http.MethodGet, Key: "object-0"}).Status)
-			require.Equal(t, http.StatusOK, sendRequest(t, client, buildCreateRequest()).Status)
-			requireObjects(t, client, "manifest")
-			require.Contains(t, runCommand(t, cluster, "rule", "list"), "create-only")
-			requireTwoCopies(t, cluster, fixtureObjectCount)
+			requireFixtureContent(t, clustertest.Start(t, localcluster.Options{Directory: clustertest.UnpackCluster(t, path)}))
 		})
 	}
+}
+
+// TestRestoreFixtures takes the same files for the backups of earlier versions.
+func TestRestoreFixtures(t *testing.T) {
+	paths, err := filepath.Glob("testdata/format-*.tar.gz")
+	require.NoError(t, err)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			cluster := clustertest.Create(t, localcluster.Options{Directory: clustertest.UnpackBackup(t, path)})
+			runCommand(t, cluster, "restore")
+			cluster.StartAll()
+			requireFixtureContent(t, cluster)
+		})
+	}
+}
+
+func requireFixtureContent(t *testing.T, cluster *clustertest.Cluster) {
+	client := cluster.NewClient("bucket")
+	for index := 1; index < fixtureObjectCount; index++ {
+		requireObjects(t, client, fmt.Sprintf("object-%d", index))
+	}
+	require.Equal(t, http.StatusNotFound, sendRequest(t, client, s3client.Request{Method: http.MethodGet, Key: "object-0"}).Status)
+	require.Equal(t, http.StatusOK, sendRequest(t, client, buildCreateRequest()).Status)
+	requireObjects(t, client, "manifest")
+	require.Contains(t, runCommand(t, cluster, "rule", "list"), "create-only")
+	requireTwoCopies(t, cluster, fixtureObjectCount)
 }

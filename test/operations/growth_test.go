@@ -3,7 +3,6 @@ package operations
 import (
 	"fmt"
 	"net/http"
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,9 +16,7 @@ import (
 func TestFormat1ClusterGrowsItsBackendAtTheUpgrade(t *testing.T) {
 	for _, backend := range []string{config.BackendOrdered, config.BackendWideColumn} {
 		t.Run(backend, func(t *testing.T) {
-			directory := t.TempDir()
-			output, err := exec.Command("tar", "-C", directory, "-xzf", getFixturePath(1, backend)).CombinedOutput()
-			require.NoError(t, err, string(output))
+			directory := clustertest.UnpackCluster(t, getFixturePath(1, backend))
 			cluster := clustertest.Start(t, localcluster.Options{Directory: directory, BackendServers: 6})
 			require.Equal(t, backendrpc.SlotCount/2, cluster.WaitForHealth().FindNode("backend-6").Backend.SlotCount)
 			// The other owner reads the logs and indexes from where they are now.

@@ -3,7 +3,6 @@ package operations
 import (
 	"fmt"
 	"net/http"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -19,9 +18,7 @@ import (
 
 func TestStoreOfFormat1IsCountedAndExpires(t *testing.T) {
 	t.Parallel()
-	directory := t.TempDir()
-	output, err := exec.Command("tar", "-C", directory, "-xzf", getFixturePath(1, config.BackendOrdered)).CombinedOutput()
-	require.NoError(t, err, string(output))
+	directory := clustertest.UnpackCluster(t, getFixturePath(1, config.BackendOrdered))
 	cluster := clustertest.Start(t, localcluster.Options{Directory: directory, Configure: func(settings *config.Config) {
 		settings.Collection.Interval, settings.Collection.GracePeriod = "250ms", "1s"
 	}})

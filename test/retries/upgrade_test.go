@@ -48,9 +48,7 @@ func TestRetriesAcrossAnUpgradeGetTheirFirstOutcomes(t *testing.T) {
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			directory := t.TempDir()
-			output, err := exec.Command("tar", "-C", directory, "-xzf", path).CombinedOutput()
-			require.NoError(t, err, string(output))
+			directory := clustertest.UnpackCluster(t, path)
 			c := &client{Cluster: clustertest.Start(t, localcluster.Options{Directory: directory}), t: t}
 			encoded, err := os.ReadFile(filepath.Join(directory, historyFileName))
 			require.NoError(t, err)

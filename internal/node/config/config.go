@@ -57,7 +57,7 @@ type Config struct {
 
 // Cluster holds the settings that all roles share.
 type Cluster struct {
-	ID              string   `toml:"id" comment:"Recorded in every data directory. Never change it."`
+	ID              string   `toml:"id" comment:"Recorded in every data directory. Only 'tenure restore' changes it."`
 	Secret          string   `toml:"secret" comment:"Authenticates nodes to each other, and derives the secrets of access keys."`
 	Backend         string   `toml:"backend" comment:"ordered or widecolumn. Fixed at the first start."`
 	ShardCount      int      `toml:"shard_count" comment:"About ten times the largest number of metadata servers. Fixed at the first start."`

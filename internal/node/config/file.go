@@ -23,9 +23,7 @@ const fileHeader = "# Tenure cluster configuration. Every node uses the same fil
 // Load reads and validates the file at path, or FileName in it if path is a
 // directory. Relative paths in the file are resolved against the file's directory.
 func Load(path string) (*Config, error) {
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		path = filepath.Join(path, FileName)
-	}
+	path = resolvePath(path)
 	document, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the configuration: %w", err)
@@ -44,6 +42,13 @@ func Load(path string) (*Config, error) {
 		}
 	}
 	return config, nil
+}
+
+func resolvePath(path string) string {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return filepath.Join(path, FileName)
+	}
+	return path
 }
 
 // Parse decodes and validates document. Each line of an error starts with name and a line number, and quotes no secret.

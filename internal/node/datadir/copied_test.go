@@ -1,9 +1,12 @@
 package datadir
 
 import (
+	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -28,11 +31,34 @@ func TestOpenSyncsACopiedDirectory(t *testing.T) {
 	original, err := Open(originalPath, identity)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(original.ContentPath, "extent"), make([]byte, 1<<16), 0o600))
+	require.NoError(t, original.Activate())
 	require.NoError(t, original.Close())
 	require.NoError(t, os.CopyFS(copyPath, os.DirFS(originalPath)))
 	copied, err := Open(copyPath, identity)
 	require.NoError(t, err)
 	defer copied.Close()
+	require.NoError(t, copied.Activate())
 	require.Zero(t, countUnsyncedPages(t, filepath.Join(copied.ContentPath, "extent")))
 	require.Zero(t, countUnsyncedPages(t, filepath.Join(copyPath, identityFileName)))
+}
+
+func TestIsCopyIgnoresChangesOfAttributes(t *testing.T) {
+	t.Parallel()
+	for _, hasSyncedFile := range []bool{true, false} {
+		path, copyPath := filepath.Join(t.TempDir(), "original"), filepath.Join(t.TempDir(), "copy")
+		directory, err := Open(path, testIdentity)
+		require.NoError(t, err)
+		if hasSyncedFile {
+			require.NoError(t, directory.Activate())
+		}
+		require.NoError(t, errors.Join(os.WriteFile(filepath.Join(directory.ContentPath, "segment"), nil, 0o600), directory.Close()))
+		time.Sleep(20 * time.Millisecond) // File times have the resolution of a clock tick.
+		require.NoError(t, errors.Join(os.Chmod(filepath.Join(path, lockFileName), 0o660), os.Rename(path, path+".renamed")))
+		require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", path+".renamed", copyPath).Run())
+		for path, expected := range map[string]bool{path + ".renamed": false, copyPath: true} {
+			isCopy, err := IsCopy(path)
+			require.NoError(t, err)
+			require.Equal(t, expected, isCopy, "hasSyncedFile=%t path=%s", hasSyncedFile, path)
+		}
+	}
 }

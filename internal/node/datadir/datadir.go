@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,10 +25,12 @@ const (
 	identityFileName = "identity.json"
 	lockFileName     = "lock"
 	contentName      = "data"
-	temporarySuffix  = ".tmp"
 	// setAsideSuffix marks the files that the manual's restore has set aside. A number may follow it.
 	setAsideSuffix = ".before-restore"
 )
+
+// ownFilePrefixes matches the files that hold no data, and their temporary files.
+var ownFilePrefixes = []string{identityFileName, permitFileName, syncedFileName, witnessFileName, BackupIDFileName, stampFileName}
 
 // Errors that Open and Lock report.
 var (
@@ -70,6 +73,7 @@ func GetContentPath(path string) string { return filepath.Join(path, contentName
 func (d *Directory) Close() error { return d.lock.Close() }
 
 // Open locks the directory at path and verifies that it belongs to expected. It claims a missing or empty directory.
+// The caller must call Activate before it writes to ContentPath.
 func Open(path string, expected Identity) (*Directory, error) {
 	expected.FormatVersion = FormatVersion
 	lock, err := Lock(path)
@@ -77,13 +81,12 @@ func Open(path string, expected Identity) (*Directory, error) {
 		return nil, err
 	}
 	directory := &Directory{ContentPath: GetContentPath(path), identityPath: filepath.Join(path, identityFileName), lock: lock}
-	_, statErr := os.Stat(directory.identityPath)
 	err = directory.verifyIdentity(path, expected)
 	if err == nil {
 		err = os.MkdirAll(directory.ContentPath, 0o700)
 	}
 	if err == nil {
-		err = errors.Join(syncPath(path), syncPath(filepath.Dir(path)), directory.syncIfCopied(path, errors.Is(statErr, fs.ErrNotExist)))
+		err = errors.Join(syncPath(path), syncPath(filepath.Dir(path)))
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), directory.Close())
@@ -91,27 +94,47 @@ func Open(path string, expected Identity) (*Directory, error) {
 	return directory, nil
 }
 
+// ReadIdentity returns the identity of the directory at path. The error matches fs.ErrNotExist if it has none.
+func ReadIdentity(path string) (found Identity, err error) {
+	encoded, err := os.ReadFile(filepath.Join(path, identityFileName))
+	if err != nil {
+		return found, err
+	}
+	switch err := json.Unmarshal(encoded, &found); {
+	case found.FormatVersion > FormatVersion:
+		return found, fmt.Errorf("%w: found version %d, and this program supports up to %d; run the newer release",
+			ErrNewerFormat, found.FormatVersion, FormatVersion)
+	case err != nil || found.FormatVersion < 1 || !found.hasValidChecksum():
+		return found, fmt.Errorf("%s is corrupt; restore it, or set the directory aside and start on an empty one, so that the node copies its data from its peers",
+			identityFileName)
+	}
+	return found, nil
+}
+
 func (d *Directory) verifyIdentity(path string, expected Identity) error {
-	encoded, err := os.ReadFile(d.identityPath)
+	found, err := ReadIdentity(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return d.claimDirectory(path, expected)
 	} else if err != nil {
 		return err
 	}
-	var found Identity
-	switch err := json.Unmarshal(encoded, &found); {
-	case found.FormatVersion > FormatVersion:
-		return fmt.Errorf("%w: found version %d, and this program supports up to %d; run the newer release", ErrNewerFormat, found.FormatVersion, FormatVersion)
-	case err != nil || found.FormatVersion < 1 || !found.hasValidChecksum():
-		return fmt.Errorf("%s is corrupt; restore it, or set the directory aside and start on an empty one, so that the node copies its data from its peers", identityFileName)
-	case found.ClusterID != expected.ClusterID || found.Node != expected.Node || found.Role != expected.Role:
+	switch lastStamp, err := readStamp(path); {
+	case err != nil:
+		return err
+	case lastStamp != nil && lastStamp.NewClusterID != found.ClusterID:
+		return ErrStampInterrupted
+	case found.Node != expected.Node || found.Role != expected.Role:
 		return fmt.Errorf("%w: it belongs to %s node %q of cluster %q, not to %s node %q of cluster %q; correct data_dir or --name",
 			ErrForeign, found.Role, found.Node, found.ClusterID, expected.Role, expected.Node, expected.ClusterID)
+	case found.ClusterID != expected.ClusterID:
+		return fmt.Errorf("%w: it belongs to cluster %q, and the configuration has cluster.id %q; correct data_dir or --config. "+
+			"If this directory or this configuration has missed a 'tenure restore', finish that, or start the node on an empty directory",
+			ErrForeign, found.ClusterID, expected.ClusterID)
 	}
 	if model, _, _ := strings.Cut(found.Layout, "-"); model != expected.Layout {
 		return fmt.Errorf("%w: it was created for the backend model %q, and the configuration has %q; restore cluster.backend", ErrForeign, model, expected.Layout)
 	}
-	if expected.Disk, err = d.migrateDisk(found); err != nil {
+	if expected.Disk, err = migrateDisk(d.ContentPath, found); err != nil {
 		return err
 	}
 	if expected.Checksum = expected.computeChecksum(); expected != found {
@@ -128,10 +151,9 @@ func (d *Directory) claimDirectory(path string, owner Identity) error {
 		return err
 	}
 	for _, entry := range entries {
-		if strings.Contains(entry.Name(), setAsideSuffix) {
-			continue
-		}
-		if name := entry.Name(); name != lockFileName && name != permitFileName && name != syncStampFileName && name != "lost+found" && !strings.HasPrefix(name, identityFileName) && !strings.HasPrefix(name, witnessFileName) {
+		name := entry.Name()
+		isOwnFile := slices.ContainsFunc(ownFilePrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+		if !isOwnFile && name != lockFileName && name != "lost+found" && !strings.Contains(name, setAsideSuffix) {
 			return fmt.Errorf("%w: it holds %q and no %s; set data_dir to an empty directory", ErrForeign, name, identityFileName)
 		}
 	}
@@ -171,37 +193,4 @@ func FindLockHolder(path string) int {
 		return 0
 	}
 	return max(int(lock.Pid), 0)
-}
-
-// WriteFile atomically and durably replaces the file at path, with mode 0600.
-func WriteFile(path string, content []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+temporarySuffix)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return syncPath(filepath.Dir(path))
-}
-
-// WriteJSON is WriteFile for the indented JSON encoding of value.
-func WriteJSON(path string, value any) error {
-	encoded, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
-	}
-	return WriteFile(path, append(encoded, '\n'))
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

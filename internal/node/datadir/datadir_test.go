@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -36,7 +37,7 @@ func TestOpenAcceptsOnlyTheRecordedIdentity(t *testing.T) {
 func TestOpenRefusesUnknownContent(t *testing.T) {
 	for _, test := range []struct{ fileName, content, expected string }{
 		{"photo.jpg", "", `holds "photo.jpg"`},
-		{identityFileName, `{"format_version": 7, "node": 7}`, "newer format: found version 7"},
+		{identityFileName, `{"format_version": 99, "node": 7}`, "newer format: found version 99"},
 		{identityFileName, `{"format_ver`, "is corrupt"},
 	} {
 		path := t.TempDir()
@@ -66,7 +67,7 @@ func TestOpenMigratesFormat1(t *testing.T) {
 	require.NoError(t, directory.Close())
 	encoded, err := os.ReadFile(filepath.Join(path, identityFileName))
 	require.NoError(t, err)
-	require.Contains(t, string(encoded), `"format_version": 6`)
+	require.Contains(t, string(encoded), fmt.Sprintf(`"format_version": %d`, FormatVersion))
 }
 
 func TestDirectoryWhoseFilesWereSetAsideIsEmpty(t *testing.T) {

@@ -31,8 +31,8 @@ func (d *Directory) saveIdentity(next Identity) error {
 }
 
 // migrateDisk returns the Disk of the current format that describes a directory with the identity found.
-func (d *Directory) migrateDisk(found Identity) (identity.Disk, error) {
-	content, err := os.Open(d.ContentPath)
+func migrateDisk(contentPath string, found Identity) (identity.Disk, error) {
+	content, err := os.Open(contentPath)
 	if err == nil {
 		defer content.Close()
 		_, err = content.Readdirnames(1)
