@@ -22,7 +22,6 @@ func (l *Log) queueForWitnesses(waiters ...Waiter) {
 // get would miss a rollback and a seal between the two, of which the witnesses could warn nobody.
 func (l *Log) runWitnessRounds() {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	for len(l.unwitnessed) > 0 {
 		coveredCount, coveredPrefix := len(l.unwitnessed), l.writtenPrefix
 		l.mutex.Unlock()
@@ -32,11 +31,12 @@ func (l *Log) runWitnessRounds() {
 		}
 		if l.ctx.Err() != nil { // Stop answers l.unwitnessed.
 			l.runtime.GoOnLoop(l.Stop)
-			return
+			break
 		}
 		l.witnessed, l.unchecked = coveredPrefix, append(l.unchecked, l.unwitnessed[:coveredCount]...)
 		l.unwitnessed = slices.Delete(l.unwitnessed, 0, coveredCount)
 		l.startChecker()
 	}
 	l.recorderRunning = false
+	l.mutex.Unlock()
 }
