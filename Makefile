@@ -10,6 +10,10 @@ WORKERS ?= $(shell nproc)
 TEST_PARALLELISM ?= -p $(shell echo $$(($(WORKERS) < 6 ? $(WORKERS) : 6))) -parallel $(shell echo $$(($(WORKERS) < 4 ? $(WORKERS) : 4)))
 # Gateways refuse part of this test's burst if other packages' clusters take their CPU time (bug 53), so it runs after those.
 EXCLUSIVE_TESTS := ^TestOverwritesOfOneKeyDuringHandoff$$
+SMOKE_TESTS := ^Test(Contract|Seed.*|UpKeepsDataAndLeavesNoProcess)$$
+# These packages under test/ start no cluster.
+STATIC_TEST_PACKAGES := ./test/architecture ./test/formats ./test/mutants
+CLUSTER_TEST_PACKAGES := $(filter-out $(STATIC_TEST_PACKAGES) ./test/faults,$(wildcard ./test/*))
 RACE_SCENARIOS ?= ^(kill: controller.s host|pause: owner|drain and join|wipe)
 # The seed of the property tests. With 0, each run draws a new one.
 export RAPID_SEED ?= 1
@@ -19,17 +23,34 @@ HTTP_CLIENT_TOOLS ?= $(CURDIR)/.tools/clients-http
 BUILD_TOOLS ?= $(CURDIR)/.tools/clients-build
 BUILD_TOOL_PATH = $(BUILD_TOOLS)/npm/bin:$(BUILD_TOOLS)/bazel/bin:$(BUILD_TOOLS)/nix/bin
 
+.PHONY: test-integration test-simulation test-clusters test-scenarios test-race-units test-race-clusters
 .PHONY: test-known-issues test-clients test-faults simulate test-mutants release test-release test-models bench build build-race test test-race lint format generate check-generated fuzz clean help
 
 build: ## Build bin/tenure
 	CGO_ENABLED=0 go build -trimpath -o bin/tenure ./cmd/tenure
 
-test: ## Run every test, including those that start real clusters
-	go test $(TEST_PARALLELISM) -timeout 30m -skip '$(EXCLUSIVE_TESTS)' ./...
+test: ## Run the unit tests, a slice of the simulation, and one real cluster
+	go test -short -p $$(($(WORKERS) + 2)) $$(go list ./internal/... | grep -Evx 'tenure/internal/(backend|simulation)') $(STATIC_TEST_PACKAGES)
+	go test -short -run '$(SMOKE_TESTS)' ./internal/backend ./internal/simulation ./test/operations
+
+test-integration: test-simulation test-clusters test-scenarios ## Run the whole simulation, and every test of real clusters
+
+test-simulation: ## Run the tests under internal/ with all of their seeds
+	go test -timeout 30m ./internal/... $(STATIC_TEST_PACKAGES)
+
+test-clusters: ## Run the tests of real clusters, apart from the fault suite
+	go test $(TEST_PARALLELISM) -timeout 30m -skip '$(EXCLUSIVE_TESTS)' $(CLUSTER_TEST_PACKAGES)
 	go test -run '$(EXCLUSIVE_TESTS)' ./test/s3
 
-test-race: build-race ## Run the short unit tests, and clusters under faults, with the race detector
+test-scenarios: ## Run each scenario of the fault suite once on each backend
+	go test $(TEST_PARALLELISM) -timeout 30m ./test/faults
+
+test-race: test-race-units test-race-clusters ## Run the short unit tests, and clusters under faults, with the race detector
+
+test-race-units:
 	CGO_ENABLED=1 go test -race -short -timeout 30m ./internal/...
+
+test-race-clusters: build-race
 	GORACE=halt_on_error=1 TENURE_TEST_BINARY=$(CURDIR)/bin/race/tenure go test ./test/faults -count=1 -run TestFaults -seed-count 2 -scenarios '$(RACE_SCENARIOS)'
 
 build-race:
@@ -86,7 +107,7 @@ clean: ## Delete build output
 	rm -rf bin dist
 
 help: ## List the targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-16s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-18s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
 
 # The aws CLI's dependencies conflict with pyarrow's, so it has its own environment.
 $(CLIENT_TOOLS)/installed:

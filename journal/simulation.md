@@ -69,3 +69,22 @@ has its own content, a version is current during one interval, and most events a
 the last read and the first refusal of each version, orders equal reads, and cuts the history where nothing is in flight.
 A purpose-built checker was not written, so that the verdict stays Porcupine's. A property test compares the reduced
 check with Porcupine on 5,000 unreduced histories, a fifth or more of them illegal.
+
+## The fault counts of 5,000 seeds, before the fourth release
+
+`make simulate FIRST_SEED=8000000 SEED_COUNT=5000 WORKERS=12`: **all 5,000 seeds passed**, and so did 500 that moved 19,837 backend slots. The 5,000
+covered 28 hours of virtual time. The run took 9 minutes on AMD EPYC cores that other loads saturated. The longest outage for a single fault was 6.1 s.
+
+| Group | Counts |
+|---|---|
+| Processes | crash 2,796; drain 2,277; graceful stop 2,300; long delay of a gateway 266; pause 4,403; power loss of the whole cluster 1,416; power loss 2,827; reader delayed 3,995; task stalled 786,719 |
+| Hosts | host crash 797; host disk wipe 343; host isolation 728; host link cut 1,544; host pause 695; host power loss 711; permanent host loss 160 |
+| Network | cut from all but the backend 1,606; cut from one role 2,799; cut from the backend 2,131; cut from two backend servers 184; cut of one link 2,991; drain with gateways cut from the backend 1,529; isolation 2,946; message blocked by a partition 873,800; message delayed 1,667,187; message lost 34,550; network degradation 1,520; one-way partition 2,962; packet loss 2,851; random partition 1,531; slow link 1,556; slow sender 2,766; stale owner and gateway 3,143 |
+| Disks | disk corruption 631; disk errors 1,447; disk full 1,843; disk operation failed 38,632; disk rollback 965; disk wipe 984; slow disk 1,473; storage power loss with a late return 865 |
+| Clocks | clock rate skew 2,946; wall clock jump 2,712 |
+| Operators' mistakes | missing directory 671; return of a replaced process 1,609; second process with one name 1,485; swapped addresses 1,092 |
+| Backend servers | backend disk faults 906; backend drain 354; backend join 512; backend restart while a peer is dead 729; low space on all backend servers 871 |
+| Hostile backend | call delayed 605,405; call failed 166,607; call timed out in a partition 24,366; degradation 1,458; deleted key returned 1,414,313; key flickered 766,079; list torn 46,649; map publication delayed 10,712; put landed late 3,638; unacknowledged put was read 5,007 |
+| Faults aimed at a step | ballot put 975; batch get 1,084; batch put 1,453; fence get 1,482; fence put 968; index deletion 632; index get 1,147; index list 841; index put 1,114; log truncation 1,285; map publication 1,301; proposal put 1,379 |
+| Paths reached | a process lost its name 1,330; bucket deleted 11,680; cached object refreshed 2,215; controller changed 14,125; former server released 235; group removed 3,443; object expired 2,477; owner marked slow 137; partial copy 417; patch inside a group 25,123; read of an evicted object 131,536; self-copy 18,739; shard moved by release 7,596; shard moved by seal 16,672; shard weight raised 562; volume copied 54,513; volume deleted 103,987 |
+| Requests | acknowledged writes 820,312; listings 52,471; reads 483,715; refused writes 286,888; replayed writes 317,232; unknown writes 9,759 |
