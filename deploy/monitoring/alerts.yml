@@ -79,6 +79,16 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B free, and needs room for compactions."}
+      - alert: TenureLimitNear
+        expr: max by (limit) (tenure_limit_used / tenure_limit_maximum) >= 0.8 < 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The cluster uses {{ $value | humanizePercentage }} of its limit of {{ $labels.limit }}."}
+      - alert: TenureLimitReached
+        expr: max by (limit) (tenure_limit_used / tenure_limit_maximum) >= 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The cluster has reached its limit of {{ $labels.limit }}."}
       - alert: TenureCollectionFailing
         expr: increase(tenure_collector_failures_total[5m]) > 0
         for: 30m

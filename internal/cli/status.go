@@ -31,7 +31,8 @@ version, or if the condition of --wait or --safe-to-stop does not hold.`,
 	listNodes := flags.Bool("nodes", false, "also list the healthy nodes")
 	listShards := flags.Bool("shards", false, "also list each shard's owner and epoch")
 	stoppedNames := flags.StringArray("safe-to-stop", nil, "only report whether the node, host or zone `NAME` can be stopped now; repeat it for several at once")
-	timeout := flags.Duration("wait", 0, "show progress for at most this long, until NAME is safe to stop, or the cluster is healthy apart from refused or stalled requests and differing settings")
+	timeout := flags.Duration("wait", 0, "show progress for at most this long, until NAME is safe to stop, "+
+		"or the cluster is healthy apart from refused or stalled requests, limits and differing settings")
 	return bindAdminAction(command, func(c adminContext) error {
 		readStatus := c.ReadStatus
 		if *timeout > 0 && !flags.Changed("safe-to-stop") {

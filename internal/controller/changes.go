@@ -17,9 +17,6 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-// reservedOutcomeCount is the part of controllerrpc.MaxOutcomeCount that S3 requests cannot use, so that they never lock operators out.
-const reservedOutcomeCount = 1000
-
 // changeExecutor decides changes of configuration exactly once, and completes the deletion of buckets.
 type changeExecutor struct {
 	maps     mapPublisher
@@ -160,7 +157,7 @@ func (e *changeExecutor) commitChange(change *controllerrpc.Change) (*clustermap
 func (e *changeExecutor) decideChange(draft *clustermap.Draft, change *controllerrpc.Change, occupied clustermap.BucketID) (deletedKeyIDs []string, err error) {
 	handler, outcomeLimit := changeHandlers[change.Kind], controllerrpc.MaxOutcomeCount
 	if handler.isS3Operation {
-		outcomeLimit -= reservedOutcomeCount
+		outcomeLimit = controllerrpc.MaxS3OutcomeCount
 	}
 	bucket := draft.FindBucketByName(change.Name)
 	switch {

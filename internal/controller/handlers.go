@@ -61,7 +61,7 @@ func createBucket(draft *clustermap.Draft, change *controllerrpc.Change, wallTim
 	switch {
 	case draft.FindBucketByName(change.Name) != nil:
 		return object.ErrBucketExists
-	case len(draft.Buckets) >= controllerrpc.MaxBucketCount:
+	case len(draft.Buckets) >= controllerrpc.MaxBucketCount || draft.NextBucketID >= controllerrpc.MaxID:
 		return object.ErrTooManyBuckets
 	}
 	draft.CreateBucket(change.Name, wallTime.UnixMilli())

@@ -8,17 +8,14 @@ import (
 	"tenure/internal/object"
 )
 
-// maxPlaceholderCount keeps writes to absent buckets, which need no administrator, from filling the map.
-// A placeholder stops counting once an administrator creates its bucket.
-const maxPlaceholderCount = 1000
-
 // handlePlaceholder publishes a map in which name has a bucket or an open placeholder. It is safe to repeat.
 func (e *changeExecutor) handlePlaceholder(name string) (*controllerrpc.Reply, error) {
 	if len(name) > object.MaxBucketNameBytes {
 		return nil, fmt.Errorf("%w: the bucket name has length=%d, expected at most %d", controllerrpc.ErrInvalidRequest, len(name), object.MaxBucketNameBytes)
 	}
 	mayAdd := func(current *clustermap.Map) bool {
-		return len(current.Outcomes) < controllerrpc.MaxOutcomeCount-reservedOutcomeCount && current.CountPlaceholders() < maxPlaceholderCount
+		return len(current.Outcomes) < controllerrpc.MaxS3OutcomeCount && current.CountPlaceholders() < controllerrpc.MaxPlaceholderCount &&
+			current.NextBucketID < controllerrpc.MaxID
 	}
 	// The trial spares the commit of a map for a request that the limits refuse.
 	published := e.maps.getMap()

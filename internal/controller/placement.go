@@ -2,7 +2,6 @@ package controller
 
 import (
 	"slices"
-	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
@@ -23,8 +22,8 @@ const (
 	minVolumeBytes    = 256 << 10
 )
 
-// maxSharedZoneAge limits the minimum age in holdsDataInOneZone, since the status is unhealthy meanwhile.
-const maxSharedZoneAge = time.Minute
+// relocationVolumeCount is the number of volumes beyond controllerrpc.MaxVolumeCount that only relocation fills. Without open volumes, it could empty no other.
+const relocationVolumeCount = 10_000
 
 type transition = func(*clustermap.Draft)
 
@@ -38,7 +37,7 @@ func isOpenVolume(current *clustermap.Map, id clustermap.VolumeID) bool {
 // planVolumes seals the open volumes that cannot take appends, and allocates their replacements.
 func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) (transitions []transition) {
 	view = view.withholdFreeSpace(s.repairs.reservedHosts)
-	policy, zones := repairPolicy{view: view, repairDelay: s.options.RepairDelay}, view.listZonesWithSpace()
+	policy := repairPolicy{view: view, repairDelay: s.options.RepairDelay}
 	refusing := map[clustermap.VolumeID]bool{}
 	for _, server := range view.servers {
 		if server.status != nil {
@@ -47,7 +46,8 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 			}
 		}
 	}
-	if isFull := isStorageFull(current, policy); isFull != current.StorageFull {
+	lacksIDs := current.NextVolumeID >= controllerrpc.MaxID
+	if isFull := lacksIDs || len(current.Volumes) >= controllerrpc.MaxVolumeCount || isStorageFull(current, policy); isFull != current.StorageFull {
 		transitions = append(transitions, func(draft *clustermap.Draft) { draft.StorageFull = isFull })
 	}
 	writable := selectWritable(current, view)
@@ -61,19 +61,19 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 	}
 	isClosing := func(server *serverState) bool { return closing[server.Name] }
 	var open []clustermap.Volume
-	partnerCounts := getPartnerCounts(current)
+	partnerCounts, zones := getPartnerCounts(current), newZonePolicy(policy, current.ClusterTime)
 	for index := range current.Volumes {
 		switch volume := &current.Volumes[index]; {
 		case volume.State != clustermap.VolumeOpen:
 		case refusing[volume.ID] || partnerCounts[volume.Class] == 0 || view.getReplicas(volume).matchesAny(isClosing) || view.getReplicas(volume).sharesHost():
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
-		case policy.holdsDataInOneZone(current, volume, zones):
+		case zones.isSealDue(volume):
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
 		default:
 			open = append(open, *volume)
 		}
 	}
-	if !canReplace || len(current.Volumes) >= controllerrpc.MaxVolumeCount {
+	if !canReplace || lacksIDs || len(current.Volumes) >= controllerrpc.MaxVolumeCount+relocationVolumeCount {
 		return transitions
 	}
 	for class := range clustermap.ClassCount {
@@ -83,14 +83,6 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 		}
 	}
 	return transitions
-}
-
-// holdsDataInOneZone reports whether an open volume should be sealed so that a replica can move to one of zones. Gateways
-// use such a volume only while they reach no other. Its minimum age limits the number that are sealed meanwhile.
-func (p repairPolicy) holdsDataInOneZone(current *clustermap.Map, volume *clustermap.Volume, zones []string) bool {
-	replicas := p.view.getReplicas(volume)
-	return canSpanZones(replicas, zones) && current.ClusterTime >= volume.StateSince.Add(min(p.repairDelay, maxSharedZoneAge)) &&
-		replicas[0].reportsRecords(volume.ID)
 }
 
 // reportsRecords reports whether the server is ready, and its replica of an open volume is not empty.

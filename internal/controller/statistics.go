@@ -29,6 +29,7 @@ type Statistics struct {
 	PendingCopyCount       int
 	// Members is sorted by name.
 	Members []controllerrpc.MemberStatus
+	Limits  []controllerrpc.LimitUsage
 }
 
 type counters struct {
@@ -53,7 +54,7 @@ func (c *Controller) GetStatistics() Statistics {
 	statistics.DegradedVolumeCount, statistics.UnavailableVolumeCount = volumes.DegradedCount, volumes.UnavailableCount
 	statistics.PendingCopyCount, statistics.LostVolumeCount = volumes.PendingCopyCount, volumes.LostCount
 	statistics.UnavailableShardCount = len(status.Shards)
-	statistics.Members = status.Members
+	statistics.Members, statistics.Limits = status.Members, status.Limits
 	for _, shard := range status.Shards {
 		statistics.HotShardCount += countIf(shard.ExtraWeight > 0)
 	}

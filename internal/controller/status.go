@@ -16,6 +16,7 @@ func (t *term) buildStatus() *controllerrpc.Status {
 		Gateways: t.gateways.listGateways(current), Copies: t.storage.repairs.listCopies(),
 		Refusals: t.refusals.listRefusals(t.runtime.Now()), DrainedNames: current.DrainedNames, BucketCount: len(current.Buckets),
 	}
+	status.Limits = controllerrpc.MeasureLimits(current, len(status.Gateways), t.runtime.GetWallTime().UnixMilli())
 	status.StorageServers, status.Volumes = describeStorage(current, repairPolicy{view: t.storage.getView(current), repairDelay: t.options.RepairDelay})
 	for _, running := range status.Copies {
 		status.Volumes.RebalanceCopyCount += countIf(running.Reason == moveForRebalance.String())

@@ -7,6 +7,7 @@ import (
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/controller"
 	"tenure/internal/metadata/collector"
+	"tenure/internal/node/admin"
 	"tenure/internal/node/telemetry"
 )
 
@@ -113,7 +114,14 @@ func (m *metadataService) collectMetrics(sample *telemetry.Sample) {
 	if current := m.Watcher.GetMap(); current != nil {
 		collectMapMetrics(sample, current)
 	}
-	collectControllerMetrics(sample, m.Controller.GetStatistics())
+	statistics := m.Controller.GetStatistics()
+	collectControllerMetrics(sample, statistics)
+	if layout, _ := m.BackendClient.GetDirectory().GetPlacement(); statistics.Leading {
+		for _, limit := range admin.ListLimits(statistics.Limits, layout) {
+			sample.AddGauge("limit_used", "Use of each limit of the cluster. Only the controller reports it.", float64(limit.Used), "limit", limit.Name)
+			sample.AddGauge("limit_maximum", "Value at which the limit is reached.", float64(limit.Maximum), "limit", limit.Name)
+		}
+	}
 }
 
 // collectBucketMetrics adds nothing except on the controller, for an authenticated scrape, while every shard is counted.

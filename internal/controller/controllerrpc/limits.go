@@ -8,12 +8,19 @@ import (
 
 // Limits on the configuration that the map holds. They bound the size of a snapshot.
 const (
-	MaxBucketCount       = 1000
-	MaxAccessKeyCount    = 1000
-	MaxServerCount       = 4096 // For each role.
-	MaxDrainedNameCount  = 4096
-	MaxVolumeCount       = 100_000
-	MaxOutcomeCount      = 50_000
+	MaxBucketCount      = 1000
+	MaxAccessKeyCount   = 1000
+	MaxServerCount      = 4096 // For each role.
+	MaxDrainedNameCount = 4096
+	MaxVolumeCount      = 100_000 // From this count on, clients cannot write bodies.
+	MaxOutcomeCount     = 50_000
+	// MaxS3OutcomeCount is the part of MaxOutcomeCount that S3 requests can use, so that they never lock operators out.
+	MaxS3OutcomeCount = MaxOutcomeCount - 1000
+	// MaxPlaceholderCount keeps writes to absent buckets, which need no administrator, from filling the map.
+	// A placeholder stops counting once an administrator creates its bucket.
+	MaxPlaceholderCount = 1000
+	// MaxID limits the IDs of volumes and of buckets, which have 32 bits and are never reused.
+	MaxID                = 4_000_000_000
 	MaxRuleCount         = clustermap.MaxRuleCount
 	MaxSettingBytes      = 4096 // The text in the rules of one kind in one bucket, or in the grants of one access key.
 	MaxTotalSettingBytes = 4 << 20
@@ -74,6 +81,51 @@ func MeasureTotalSettings(current *clustermap.Map) (totalBytes int) {
 		totalBytes += MeasureGrants(key.Grants).GetBytes()
 	}
 	return totalBytes
+}
+
+// The values of LimitUsage.Name. They are stable, and docs/monitoring.md lists them.
+const (
+	LimitVolumes         = "volumes"
+	LimitVolumeIDs       = "volume_ids"
+	LimitBuckets         = "buckets"
+	LimitBucketIDs       = "bucket_ids"
+	LimitAccessKeys      = "access_keys"
+	LimitRuleBytes       = "rule_bytes"
+	LimitRecentChanges   = "recent_changes"
+	LimitAbsentBuckets   = "absent_buckets"
+	LimitDrainedNames    = "drained_names"
+	LimitGateways        = "gateways"
+	LimitMetadataServers = "metadata_servers"
+	LimitStorageServers  = "storage_servers"
+)
+
+// IsReached reports whether the limit refuses what would use more of it.
+func (u LimitUsage) IsReached() bool { return u.Used >= u.Maximum }
+
+// MeasureLimits returns the usage of every limit that the controller enforces on the whole cluster.
+// Access keys that have expired at nowMilliseconds, a Unix time, do not count.
+func MeasureLimits(current *clustermap.Map, gatewayCount int, nowMilliseconds int64) []LimitUsage {
+	accessKeyCount, settingBytes := len(current.AccessKeys), MeasureTotalSettings(current)
+	for index := range current.AccessKeys {
+		if key := &current.AccessKeys[index]; key.IsExpired(nowMilliseconds) {
+			accessKeyCount, settingBytes = accessKeyCount-1, settingBytes-MeasureGrants(key.Grants).GetBytes()
+		}
+	}
+	return []LimitUsage{
+		{LimitVolumes, int64(len(current.Volumes)), MaxVolumeCount},
+		{LimitVolumeIDs, int64(current.NextVolumeID), MaxID},
+		{LimitBuckets, int64(len(current.Buckets)), MaxBucketCount},
+		{LimitBucketIDs, int64(current.NextBucketID), MaxID},
+		{LimitAccessKeys, int64(accessKeyCount), MaxAccessKeyCount},
+		// Above this maximum, some list of a valid size no longer fits.
+		{LimitRuleBytes, int64(settingBytes), int64(MaxTotalSettingBytes - SettingsSize{MaxRuleCount, MaxSettingBytes}.GetBytes())},
+		{LimitRecentChanges, int64(len(current.Outcomes)), MaxS3OutcomeCount},
+		{LimitAbsentBuckets, int64(current.CountPlaceholders()), MaxPlaceholderCount},
+		{LimitDrainedNames, int64(len(current.DrainedNames)), MaxDrainedNameCount},
+		{LimitGateways, int64(gatewayCount), MaxServerCount},
+		{LimitMetadataServers, int64(len(current.Members)), MaxServerCount},
+		{LimitStorageServers, int64(len(current.StorageServers)), MaxServerCount},
+	}
 }
 
 // ValidateNode returns ErrInvalidRequest with the cause if node cannot be listed in the map.

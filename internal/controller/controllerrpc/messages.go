@@ -222,6 +222,14 @@ type Status struct {
 	Refusals     []Refusal
 	DrainedNames []string
 	BucketCount  int
+	Limits       []LimitUsage
+}
+
+// LimitUsage is how much of one limit the cluster uses.
+type LimitUsage struct {
+	Name    string
+	Used    int64
+	Maximum int64
 }
 
 // MemberStatus is the state of one metadata server.

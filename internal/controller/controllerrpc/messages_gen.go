@@ -1162,6 +1162,76 @@ func (z *GatewayStatus) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z LimitUsage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Name"
+	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Used"
+	o = append(o, 0xa4, 0x55, 0x73, 0x65, 0x64)
+	o = msgp.AppendInt64(o, z.Used)
+	// string "Maximum"
+	o = append(o, 0xa7, 0x4d, 0x61, 0x78, 0x69, 0x6d, 0x75, 0x6d)
+	o = msgp.AppendInt64(o, z.Maximum)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LimitUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Used":
+			z.Used, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Used")
+				return
+			}
+		case "Maximum":
+			z.Maximum, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Maximum")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LimitUsage) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.Int64Size + 8 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LimitsChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
@@ -2466,9 +2536,9 @@ func (z *ShardLoads) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 14
 	// string "MapVersion"
-	o = append(o, 0x8d, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8e, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.MapVersion))
 	// string "ClusterTime"
 	o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
@@ -2561,6 +2631,21 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "BucketCount"
 	o = append(o, 0xab, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.BucketCount)
+	// string "Limits"
+	o = append(o, 0xa6, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Limits)))
+	for za0008 := range z.Limits {
+		// map header, size 3
+		// string "Name"
+		o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Limits[za0008].Name)
+		// string "Used"
+		o = append(o, 0xa4, 0x55, 0x73, 0x65, 0x64)
+		o = msgp.AppendInt64(o, z.Limits[za0008].Used)
+		// string "Maximum"
+		o = append(o, 0xa7, 0x4d, 0x61, 0x78, 0x69, 0x6d, 0x75, 0x6d)
+		o = msgp.AppendInt64(o, z.Limits[za0008].Maximum)
+	}
 	return
 }
 
@@ -2816,6 +2901,64 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "BucketCount")
 				return
 			}
+		case "Limits":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Limits")
+				return
+			}
+			if zb0012 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Limits) >= int(zb0012) {
+				z.Limits = (z.Limits)[:zb0012]
+			} else {
+				z.Limits = make([]LimitUsage, zb0012)
+			}
+			for za0008 := range z.Limits {
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Limits", za0008)
+					return
+				}
+				for zb0013 > 0 {
+					zb0013--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Limits", za0008)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.Limits[za0008].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Limits", za0008, "Name")
+							return
+						}
+					case "Used":
+						z.Limits[za0008].Used, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Limits", za0008, "Used")
+							return
+						}
+					case "Maximum":
+						z.Limits[za0008].Maximum, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Limits", za0008, "Maximum")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Limits", za0008)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2858,7 +3001,10 @@ func (z *Status) Msgsize() (s int) {
 	for za0007 := range z.DrainedNames {
 		s += msgp.StringPrefixSize + len(z.DrainedNames[za0007])
 	}
-	s += 12 + msgp.IntSize
+	s += 12 + msgp.IntSize + 7 + msgp.ArrayHeaderSize
+	for za0008 := range z.Limits {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Limits[za0008].Name) + 5 + msgp.Int64Size + 8 + msgp.Int64Size
+	}
 	return
 }
 

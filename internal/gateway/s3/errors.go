@@ -106,7 +106,8 @@ var storeErrors = []struct {
 	{object.ErrPatchLimit, newError(400, "PatchLimitExceeded", "The patch or the document exceeds a limit.")},
 	{object.ErrPatchPathNotFound, newError(422, "PatchPathNotFound", "A path of the patch does not exist in the document.")},
 	{object.ErrNotJSON, newError(422, "ObjectNotJSON", "The object is not a JSON document.")},
-	{object.ErrInsufficientStorage, newError(507, "InsufficientStorage", "The cluster has no free space. Delete objects or add servers.").setReason(RefusalStorageFull)},
+	{object.ErrInsufficientStorage, newError(507, "InsufficientStorage",
+		"The cluster has no free space, or has reached its limit of volumes. 'tenure status' says which.").setReason(RefusalStorageFull)},
 }
 
 // convertError returns the response for err. An error that is not a definite

@@ -104,7 +104,9 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 				backlogBytes += usage.liveBytes
 				budget.chargeVolume(usage)
 			}
-		case !observed.isMeasured || counts.countedAt < observed.lastActive.Add(options.GracePeriod):
+		case !observed.isMeasured && (volume.State == clustermap.VolumeOpen || usage.liveBytes > 0):
+			// A sealed volume without live bytes needs no size, which its servers may never report again.
+		case counts.countedAt < observed.lastActive.Add(options.GracePeriod):
 		case usage.hasEnoughGarbage(observed.peakLiveBytes, space.isShort(current), options):
 			candidates = append(candidates, usage)
 		case volume.State == clustermap.VolumeSealed && usage.storedBytes < volume.CapacityBytes/smallVolumeDivisor:

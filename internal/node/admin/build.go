@@ -23,7 +23,7 @@ const (
 func (s *snapshot) buildStatus() *Status {
 	status := &Status{
 		ClusterID: s.settings.Cluster.ID, Backend: s.settings.Cluster.Backend, Problems: []Problem{}, Warnings: s.listWarnings(), HotKeys: s.listHotKeys(),
-		Shards: []ShardStatus{}, Copies: []CopyProgress{}, Takeovers: []Takeover{}, Handoffs: []Handoff{}, nodeIndexes: map[string]int{},
+		Shards: []ShardStatus{}, Copies: []CopyProgress{}, Takeovers: []Takeover{}, Handoffs: []Handoff{}, Limits: []Limit{}, nodeIndexes: map[string]int{},
 	}
 	status.addNodes(s.nodes)
 	status.Overloads = s.mergeOverloads()
@@ -32,6 +32,7 @@ func (s *snapshot) buildStatus() *Status {
 		status.listedVolumes = s.current.Volumes
 	}
 	if s.controller != nil {
+		status.Limits = ListLimits(s.controller.Limits, s.placement)
 		status.addOwnership(s.controller)
 		status.addStorage(s.controller)
 		status.markDrains(s.controller.DrainedNames)

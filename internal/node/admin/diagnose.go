@@ -43,6 +43,7 @@ func (s *Status) addProblems(source *snapshot) {
 	s.addIdentityProblems(source)
 	s.addLinkProblems()
 	s.addDiskProblems()
+	s.addLimitProblems()
 	s.addOwnerProblems(source.nodes)
 	s.addSlowOwnerProblems()
 	s.addBackendProblems(source.placement)
@@ -205,6 +206,8 @@ func (s *Status) addStorageImpact(current *clustermap.Map) {
 			return node.Role == config.RoleStorage && node.State != StateDrained && !node.isWritableStorage()
 		})
 		s.addProblem(KindWritesUnavailable, names, "writes fail: they need running storage servers with free space on two hosts, and %s", formatCount(hostCount, "host has one", "hosts have one"))
+	} else if limit := s.describeWriteLimit(); limit != "" {
+		s.addProblem(KindWritesUnavailable, nil, "writes fail: %s", limit)
 	} else if current != nil && current.StorageFull {
 		s.addProblem(KindWritesUnavailable, nil, "writes fail: fewer than two hosts have storage servers with enough free space")
 	} else if s.Controller != "" && s.Volumes.OpenCount == 0 {

@@ -68,9 +68,9 @@ func (s *Status) addVersionProblems(nodes []nodeSnapshot) bool {
 }
 
 // IsSettled reports whether no recovery is outstanding. Configuration mismatches last throughout a
-// rolling restart, refusals last for as long as clients send those requests, and a stall has its own cause or has ended.
+// rolling restart, refusals last for as long as clients send those requests, a limit until an operator acts, and a stall has its own cause or has ended.
 func (s *Status) IsSettled() bool {
 	return !slices.ContainsFunc(s.Problems, func(problem Problem) bool {
-		return problem.Kind != KindConfigurationMismatch && problem.Kind != KindRequestsRefused && problem.Kind != KindRequestsStalled
+		return !slices.Contains([]ProblemKind{KindConfigurationMismatch, KindRequestsRefused, KindRequestsStalled, KindLimitReached}, problem.Kind)
 	})
 }

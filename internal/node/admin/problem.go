@@ -53,6 +53,7 @@ var (
 	KindDiskFailed            = newProblemKind(CategoryCause, "disk_failed")
 	KindLinkDown              = newProblemKind(CategoryCause, "link_down")
 	KindDiskFull              = newProblemKind(CategoryCause, "disk_full")
+	KindLimitReached          = newProblemKind(CategoryCause, "limit_reached")
 	KindCorruptKeys           = newProblemKind(CategoryCause, "corrupt_keys")
 	KindNodeNotReady          = newProblemKind(CategoryCause, "node_not_ready")
 	KindNameRefused           = newProblemKind(CategoryCause, "name_refused")

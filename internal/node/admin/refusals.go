@@ -19,8 +19,10 @@ type refusalReason struct {
 	minShare float64
 }
 
+const refusalStorageFull = "storage_full"
+
 var refusalReasons = []refusalReason{
-	{"storage_full", "the cluster has no free space", 0},
+	{refusalStorageFull, "the cluster has no free space", 0},
 	{"quota", "the bucket is at its quota", 0},
 	{"write_rule", "a write rule forbids them", minDeniedShare},
 	{"access_denied", "their credentials are invalid or lack a grant", minDeniedShare},
@@ -59,6 +61,9 @@ func (s *Status) addRefusalProblems() {
 		var rate float64
 		for _, refusal := range refusals {
 			rate += refusal.RefusalsPerSecond
+		}
+		if reason.name == refusalStorageFull {
+			reason.description = cmp.Or(s.describeWriteLimit(), reason.description)
 		}
 		if rate > 0 && rate >= reason.minShare*s.sumTraffic().RequestsPerSecond {
 			s.addProblem(KindRequestsRefused, nil, "%s requests/s are refused because %s; %.0f%% of them are from %s",

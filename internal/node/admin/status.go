@@ -35,13 +35,14 @@ type Status struct {
 	Healthy bool `json:"healthy"`
 	// Problems is ordered by category, and within one the more fundamental problem comes first.
 	Problems []Problem `json:"problems"`
-	// Warnings lists past events that no recovery undoes, so waiting for health must not depend on them.
+	// Warnings lists what no recovery undoes, such as past events and limits that are near, so waiting for health must not depend on them.
 	Warnings []string `json:"warnings"`
-	// Controller is empty if no controller answered. Shards, Volumes, Copies and Buckets are then unknown, and empty.
+	// Controller is empty if no controller answered. Limits, Shards, Volumes, Copies and Buckets are then unknown, and empty.
 	Controller        string             `json:"controller"`
 	MapVersion        clustermap.Version `json:"map_version"`
 	LeaseMilliseconds int64              `json:"lease_ms"`
 	BucketCount       int                `json:"bucket_count"`
+	Limits            []Limit            `json:"limits"`
 	Roles             []RoleCounts       `json:"roles"`
 	Nodes             []NodeStatus       `json:"nodes"`
 	Hosts             []HostStatus       `json:"hosts"`
