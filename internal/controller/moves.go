@@ -30,6 +30,9 @@ func (r moveReason) String() string {
 // isRepair reports whether only a move gives the volume another copy on a host of its own. It then gets space before clients do.
 func (r moveReason) isRepair() bool { return r == moveForSharedHost || r >= moveForUnrepairableReplica }
 
+// restoresCopy reports whether the volume has fewer copies than replicas until the move has finished.
+func (r moveReason) restoresCopy() bool { return r >= moveForSharedHost }
+
 // pendingMove is a volume whose replica on previous is due to be moved.
 type pendingMove struct {
 	volume   *clustermap.Volume
@@ -37,10 +40,13 @@ type pendingMove struct {
 	// kept lists the servers of the other replicas.
 	kept   serverList
 	reason moveReason
+	// copyCount is the number of hosts that have a copy of the volume.
+	copyCount int
 }
 
 func newMove(volume *clustermap.Volume, replicas serverList, previous *serverState, reason moveReason) pendingMove {
-	return pendingMove{volume: volume, previous: previous, kept: replicas.omitServer(previous), reason: reason}
+	copyCount := replicas.countHosts(func(server *serverState) bool { return server.countsAsCopy(volume.ID) })
+	return pendingMove{volume: volume, previous: previous, kept: replicas.omitServer(previous), reason: reason, copyCount: copyCount}
 }
 
 // acceptsTarget reports whether the replica may move to server. An incomplete replica also catches up where
@@ -122,22 +128,42 @@ func (p repairPolicy) findReason(volume *clustermap.Volume, replicas serverList,
 	return noMove
 }
 
-// findMove returns the most urgent move of volume, or one with the reason noMove. zones is the result of listZonesWithSpace.
+// findMove returns the next move of volume, or one with the reason noMove. zones is the result of listZonesWithSpace.
+// That is the most urgent move with a possible target, since a replica on a lost host must not block the repair of another.
 func (p repairPolicy) findMove(volume *clustermap.Volume, zones []string) pendingMove {
 	replicas := p.view.getReplicas(volume)
-	previous, reason := replicas[0], noMove
+	var moves []pendingMove
 	for _, server := range replicas {
-		if found := p.findReason(volume, replicas, server); found > reason {
-			previous, reason = server, found
+		if reason := p.findReason(volume, replicas, server); reason != noMove {
+			moves = append(moves, newMove(volume, replicas, server, reason))
 		}
 	}
-	if reason == noMove && volume.State == clustermap.VolumeSealed && canSpanZones(replicas, zones) && replicas.areReplicasComplete(volume.ID) {
-		previous, reason = slices.MinFunc(replicas.filterServers(replicas.sharesZoneWith), compareFreeBytes), moveForSharedZone
+	if len(moves) == 1 {
+		return moves[0]
 	}
-	if reason == noMove {
-		return pendingMove{}
+	if len(moves) > 1 {
+		slices.SortStableFunc(moves, compareUrgency)
+		return moves[max(0, slices.IndexFunc(moves, p.view.hasTarget))]
 	}
-	return newMove(volume, replicas, previous, reason)
+	if volume.State == clustermap.VolumeSealed && canSpanZones(replicas, zones) && replicas.areReplicasComplete(volume.ID) {
+		return newMove(volume, replicas, slices.MinFunc(replicas.filterServers(replicas.sharesZoneWith), compareFreeBytes), moveForSharedZone)
+	}
+	return pendingMove{}
+}
+
+// hasTarget reports whether a working server would accept move if it had the space.
+func (v storageView) hasTarget(move pendingMove) bool {
+	return slices.ContainsFunc(v.servers, func(server *serverState) bool {
+		return server.isHealthy() && !server.Draining && move.acceptsTarget(server)
+	})
+}
+
+// compareUrgency orders the moves that restore a copy first, and of those the volumes with the fewest copies.
+func compareUrgency(left, right pendingMove) int {
+	if left.reason.restoresCopy() && right.reason.restoresCopy() && left.copyCount != right.copyCount {
+		return cmp.Compare(left.copyCount, right.copyCount)
+	}
+	return cmp.Compare(right.reason, left.reason)
 }
 
 func compareFreeBytes(left, right *serverState) int {
@@ -152,7 +178,7 @@ func (p repairPolicy) listPendingMoves(current *clustermap.Map) (moves []pending
 			moves = append(moves, move)
 		}
 	}
-	slices.SortStableFunc(moves, func(left, right pendingMove) int { return cmp.Compare(right.reason, left.reason) })
+	slices.SortStableFunc(moves, compareUrgency)
 	return moves
 }
 

@@ -87,6 +87,9 @@ func (m *mapChecker) checkSuccessor(next *clustermap.Map) error {
 			s.CountFault("reached: former server released")
 		case !slices.Equal(after.ListServers(), before.ListServers()):
 			s.CountFault("reached: volume copied")
+			if len(after.Replicas) > clustermap.MinReplicaCount {
+				s.CountFault("reached: volume of three replicas copied")
+			}
 		}
 	}
 	if next.Controller != previous.Controller {
@@ -95,10 +98,11 @@ func (m *mapChecker) checkSuccessor(next *clustermap.Map) error {
 	return m.checkCutoffs(next)
 }
 
-// checkSyncedCopies verifies, on the disks themselves, that a visible version has two synced copies (P1).
+// checkSyncedCopies verifies, on the disks themselves, that a visible version has a synced copy for each replica (P1).
 func (c *cluster) checkSyncedCopies(key string, version *object.Object) {
 	for _, piece := range version.Pieces {
-		if volume := c.maps.latest.FindVolume(piece.Volume); volume == nil || volume.State == clustermap.VolumeCondemned {
+		volume := c.maps.latest.FindVolume(piece.Volume)
+		if volume == nil || volume.State == clustermap.VolumeCondemned {
 			continue
 		}
 		address := record.Address{Volume: piece.Volume, Extent: piece.Extent, Index: (piece.Offset + piece.Length - 1) / record.PayloadSize}
@@ -108,8 +112,8 @@ func (c *cluster) checkSyncedCopies(key string, version *object.Object) {
 				copyCount++
 			}
 		}
-		if copyCount < 2 {
-			c.Fail(fmt.Errorf("P1: key=%q has %d synced copies of %v, expected 2", key, copyCount, address))
+		if copyCount < len(volume.Replicas) {
+			c.Fail(fmt.Errorf("P1: key=%q has %d synced copies of %v, expected %d", key, copyCount, address, len(volume.Replicas)))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tenure/internal/backend"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/collector"
 	"tenure/internal/node/role"
 )
@@ -73,8 +74,8 @@ type Scenario struct {
 
 // String summarizes the scenario in one line.
 func (s *Scenario) String() string {
-	return fmt.Sprintf("seed=%d backend=%q mode=%s hosts=%d gateways=%d metadata=%d storage=%d shards=%d clients=%d lease=%v retry_window=%v",
-		s.Seed, s.BackendModel, s.Mode, s.HostCount, s.GatewayCount, s.MetadataCount, s.StorageCount,
+	return fmt.Sprintf("seed=%d backend=%q mode=%s hosts=%d gateways=%d metadata=%d storage=%d replicas=%d shards=%d clients=%d lease=%v retry_window=%v",
+		s.Seed, s.BackendModel, s.Mode, s.HostCount, s.GatewayCount, s.MetadataCount, s.StorageCount, s.Options.Controller.ReplicaCount,
 		s.Options.Controller.ShardCount, s.ClientCount, s.Options.Controller.LeaseDuration, s.Options.Metadata.RetryWindow)
 }
 
@@ -123,6 +124,13 @@ func NewScenario(seed uint64) Scenario {
 	}
 	if hostCount := chooseOne(random, 0, 0, 0, 3, 3, 4); hostCount > 0 {
 		scenario.setHostCount(hostCount)
+	}
+	// With three hosts, or after a failure, such a run also has volumes of two replicas.
+	if random.IntN(3) == 0 {
+		scenario.Options.Controller.ReplicaCount = clustermap.MaxReplicaCount
+		if scenario.HostCount == 0 {
+			scenario.StorageCount += random.IntN(2)
+		}
 	}
 	return scenario
 }

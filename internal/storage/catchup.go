@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -164,14 +165,24 @@ func (r *replicator) catchUpVolume(v *volume) error {
 	return nil
 }
 
-// listSources returns the other servers that may hold records of v, with the one named first at index 0.
+// listSources returns the other servers that may hold records of v: the one named first, then
+// the reachable replicas, the other replicas, and the former servers. One caught-up source spares the calls to those after it.
 func (r *replicator) listSources(v *volume, first string) []rpc.Peer {
 	r.table.mutex.Lock()
 	defer r.table.mutex.Unlock()
-	peers := r.table.listPeers(v)
-	if index := slices.IndexFunc(peers, func(peer rpc.Peer) bool { return peer.Name == first }); index > 0 {
-		peers[0], peers[index] = peers[index], peers[0]
+	getRank := func(peer rpc.Peer) int {
+		switch {
+		case peer.Name == first:
+			return 0
+		case v.entry.HasFormerServer(peer.Name):
+			return 3
+		case r.endpoint.GetHealth(peer).IsReachable():
+			return 1
+		}
+		return 2
 	}
+	peers := r.table.listPeers(v)
+	slices.SortStableFunc(peers, func(left, right rpc.Peer) int { return cmp.Compare(getRank(left), getRank(right)) })
 	return peers
 }
 

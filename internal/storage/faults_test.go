@@ -19,10 +19,7 @@ func TestAcknowledgedWritesSurviveRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			extenttest.Run(t, seed, 4, func(c *extenttest.Cluster) {
-				c.SetConditions(simulator.Conditions{
-					MinLatency: 100 * time.Microsecond, MaxLatency: 2 * time.Millisecond, LossProbability: 0.005,
-					DelayProbability: 0.02, MaxDelay: 500 * time.Millisecond, StallProbability: 0.01, MaxStall: 50 * time.Millisecond,
-				})
+				setLossyConditions(c)
 				stopWriters := startWriters(c)
 				snapshots := make([]storagetest.Snapshot, len(c.Servers))
 				for range 8 {
@@ -35,11 +32,18 @@ func TestAcknowledgedWritesSurviveRandomFaults(t *testing.T) {
 				}
 				stopWriters()
 				require.Greater(t, len(c.Bodies), 20)
-				require.True(t, c.HasTwoCopies(c.Bodies...))
+				require.True(t, c.HasAllCopies(c.Bodies...))
 				c.RequireReadable()
 			})
 		})
 	}
+}
+
+func setLossyConditions(c *extenttest.Cluster) {
+	c.SetConditions(simulator.Conditions{
+		MinLatency: 100 * time.Microsecond, MaxLatency: 2 * time.Millisecond, LossProbability: 0.005,
+		DelayProbability: 0.02, MaxDelay: 500 * time.Millisecond, StallProbability: 0.01, MaxStall: 50 * time.Millisecond,
+	})
 }
 
 func startWriters(c *extenttest.Cluster) (stop func()) {
@@ -102,5 +106,5 @@ func moveRandomReplica(c *extenttest.Cluster, target *extenttest.Server) {
 		target.Device.LosePower(c.Gateway.Random)
 		c.StartServer(target)
 	}
-	replaceServer(c, volume.ID, c.GetRandom().IntN(2), target)
+	replaceServer(c, volume.ID, c.GetRandom().IntN(len(volume.Replicas)), target)
 }

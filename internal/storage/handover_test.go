@@ -36,7 +36,7 @@ func TestMovedReplicaHandsOverARecordThatIsListedButMissing(t *testing.T) {
 				c.StartServer(kept)
 				c.StartServer(moved)
 				c.RequireSoon("the moved replica is deleted", func() bool { return !moved.HasPiece(piece) })
-				require.True(t, c.HasTwoCopies(c.Bodies...))
+				require.True(t, c.HasAllCopies(c.Bodies...))
 			})
 		})
 	}

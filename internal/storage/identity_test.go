@@ -45,7 +45,7 @@ func TestTwoReplacementDisksNeverCatchUpFromEachOther(t *testing.T) {
 		c.Servers[0].Device.RollBack(hidden)
 		c.StartServer(c.Servers[0])
 		waitUntilCaughtUp(c)
-		require.True(t, c.HasTwoCopies(c.Bodies...))
+		require.True(t, c.HasAllCopies(c.Bodies...))
 	})
 }
 
@@ -68,7 +68,7 @@ func TestMovedReplicaIsDeletedOnlyAfterBothReplicasHaveItsRecords(t *testing.T) 
 		moved.Process.Crash()
 		replaceServer(c, volume, 0, target)
 		c.RequireSoon("the target is caught up", func() bool { return target.GetVolumeStatus(volume).CaughtUp })
-		require.False(t, c.HasTwoCopies(newest))
+		require.False(t, c.HasAllCopies(newest))
 
 		target.Process.Crash()
 		moved.Device.RollBack(complete)
@@ -77,7 +77,7 @@ func TestMovedReplicaIsDeletedOnlyAfterBothReplicasHaveItsRecords(t *testing.T) 
 		require.True(t, moved.HasPiece(newest.Pieces[0]), "one listed replica still lacks the records")
 		c.StartServer(target)
 		c.RequireSoon("the moved replica is deleted", func() bool { return !moved.HasPiece(newest.Pieces[0]) })
-		require.True(t, c.HasTwoCopies(c.Bodies...))
+		require.True(t, c.HasAllCopies(c.Bodies...))
 
 		// The catalogs list the restored records, so a later catch-up copies them.
 		c.StartServer(target)
@@ -85,7 +85,7 @@ func TestMovedReplicaIsDeletedOnlyAfterBothReplicasHaveItsRecords(t *testing.T) 
 		c.Servers[1].Device.Wipe()
 		c.StartServer(c.Servers[1])
 		waitUntilCaughtUp(c)
-		require.True(t, c.HasTwoCopies(c.Bodies...))
+		require.True(t, c.HasAllCopies(c.Bodies...))
 	})
 }
 

@@ -55,7 +55,7 @@ func TestRestartSealsBothReplicasAndCatchesUp(t *testing.T) {
 				require.ErrorIs(t, sendAppend(c, c.Servers[0], createAppend(c, volume, 0)), storagerpc.ErrSealed)
 				c.RequireReadable()
 				waitUntilCaughtUp(c)
-				require.True(t, c.HasTwoCopies(c.Bodies...))
+				require.True(t, c.HasAllCopies(c.Bodies...))
 				require.ErrorIs(t, sendAppend(c, c.Servers[1], createAppend(c, volume, 0)), storagerpc.ErrSealed)
 			})
 		})
@@ -95,7 +95,7 @@ func TestPartialCopyHasWhatRemains(t *testing.T) {
 		require.ErrorIs(t, c.CopyVolume(volume, c.Servers[2]), extenttest.ErrPartialCopy)
 		replaceServer(c, volume, 1, c.Servers[2])
 		waitUntilCaughtUp(c)
-		require.True(t, c.HasTwoCopies(c.Bodies...))
+		require.True(t, c.HasAllCopies(c.Bodies...))
 	})
 }
 
@@ -114,7 +114,7 @@ func TestCatalogMakesRestartedReplicaASource(t *testing.T) {
 				c.StartServer(c.Servers[0])
 				require.NoError(t, c.CopyVolume(volume, c.Servers[2]))
 				replaceServer(c, volume, 1, c.Servers[2])
-				require.True(t, c.HasTwoCopies(c.Bodies...))
+				require.True(t, c.HasAllCopies(c.Bodies...))
 			})
 		})
 	}

@@ -36,7 +36,7 @@ func TestMissingRecordIsStillReportedAfterARestart(t *testing.T) {
 		holder.Device.SetStuckBit(address, false)
 		c.StartServer(holder)
 		waitUntilCaughtUp(c)
-		require.True(t, c.HasTwoCopies(c.Bodies...))
+		require.True(t, c.HasAllCopies(c.Bodies...))
 	})
 }
 
@@ -74,7 +74,7 @@ func TestRepairOfOneRecordFindsTheRestOfADeletedFile(t *testing.T) {
 		c.Sleep(5 * time.Second)
 		server.Device.DeleteFiles()
 		c.Sleep(30 * time.Second) // The probe reads one record each second.
-		require.True(t, c.HasTwoCopies(c.Bodies...))
+		require.True(t, c.HasAllCopies(c.Bodies...))
 	})
 }
 
@@ -109,7 +109,7 @@ func TestWriteFindsTheRestOfADeletedFileThatWasNotOpen(t *testing.T) {
 			_, _ = c.TryWrite(100) // It fails once both volumes are sealed.
 		}
 		c.Sleep(5 * time.Second)
-		require.True(t, c.HasTwoCopies(c.Bodies...))
+		require.True(t, c.HasAllCopies(c.Bodies...))
 	})
 }
 

@@ -172,9 +172,9 @@ func TestScrubRepairsUnreadRecords(t *testing.T) {
 		for range 5 {
 			c.Servers[1].Device.CorruptRecord(c.Gateway.Random)
 		}
-		require.False(t, c.HasTwoCopies(c.Bodies...))
+		require.False(t, c.HasAllCopies(c.Bodies...))
 		c.Sleep(c.ServerOptions.ScrubDelay + 5*time.Second)
-		require.True(t, c.HasTwoCopies(c.Bodies...))
+		require.True(t, c.HasAllCopies(c.Bodies...))
 		require.Zero(t, c.Servers[1].GetStatistics().DamagedVolumes)
 	})
 }

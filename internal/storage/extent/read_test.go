@@ -70,7 +70,7 @@ func TestReadRepairsCorruptCopy(t *testing.T) {
 			c.RequireReadable()
 			c.Sleep(10 * time.Millisecond)
 		}
-		require.True(t, c.HasTwoCopies(body))
+		require.True(t, c.HasAllCopies(body))
 		require.EqualValues(t, 1, c.Servers[0].GetStatistics().RepairedRecordCount)
 	})
 }

@@ -31,7 +31,7 @@ func TestWriteReturnsAfterTwoSyncedCopies(t *testing.T) {
 		addAllPairs(c)
 		for _, size := range []int{0, 1, record.PayloadSize - 1, record.PayloadSize, record.PayloadSize + 1, 256 << 10, 256<<10 + 1, 256 * record.PayloadSize, 3<<20 + 5} {
 			body := c.Write(size)
-			require.True(t, c.HasTwoCopies(body), "size=%d", size)
+			require.True(t, c.HasAllCopies(body), "size=%d", size)
 			require.Len(t, body.Pieces, min(size, 1))
 		}
 		c.RequireReadable()
@@ -43,7 +43,7 @@ func TestConcurrentWritesShareAppends(t *testing.T) {
 		addAllPairs(c)
 		require.NoError(t, sched.RunParallel(c.Gateway, 1000, 100, func(index int) error {
 			body, err := c.TryWrite(1 + index*16)
-			if err == nil && !c.HasTwoCopies(body) {
+			if err == nil && !c.HasAllCopies(body) {
 				return fmt.Errorf("pieces %+v were acknowledged before they were synced", body.Pieces)
 			}
 			return err
@@ -86,7 +86,7 @@ func TestWriteWaitsForOpenVolume(t *testing.T) {
 		_, err := c.TryWrite(100)
 		require.ErrorIs(t, err, object.ErrUnavailable)
 		c.Schedule(5*time.Second, func() { c.AddVolume(0, 1) })
-		require.True(t, c.HasTwoCopies(c.Write(100)))
+		require.True(t, c.HasAllCopies(c.Write(100)))
 	})
 }
 
@@ -132,7 +132,7 @@ func TestWritesAvoidFailedServer(t *testing.T) {
 						return nil
 					}))
 					require.LessOrEqual(t, slowCount, 8)
-					require.True(t, c.HasTwoCopies(c.Bodies...))
+					require.True(t, c.HasAllCopies(c.Bodies...))
 					c.RequireReadable()
 				})
 			})
@@ -343,7 +343,7 @@ func TestAppendsAreRelayedAroundACutLink(t *testing.T) {
 		c.BlockLink("gateway", c.Servers[1].Name)
 		for _, size := range []int{10, 100 << 10, 3 << 20} {
 			startedAt := c.Now()
-			require.True(t, c.HasTwoCopies(c.Write(size)))
+			require.True(t, c.HasAllCopies(c.Write(size)))
 			require.Less(t, c.Now()-startedAt, time.Second)
 		}
 		c.RequireReadable()

@@ -242,8 +242,8 @@ func (c *Cluster) RequireReadable() {
 	}
 }
 
-// HasTwoCopies reports whether every record of bodies is synced on every server that the map lists.
-func (c *Cluster) HasTwoCopies(bodies ...Body) bool {
+// HasAllCopies reports whether every record of bodies is synced on every server that the map lists.
+func (c *Cluster) HasAllCopies(bodies ...Body) bool {
 	for _, body := range bodies {
 		for _, piece := range body.Pieces {
 			for _, server := range c.Servers {
