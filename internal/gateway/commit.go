@@ -47,6 +47,8 @@ type pendingWrite struct {
 	needsCRCs bool
 	// denial is the Denial of the request's Caller.
 	denial error
+	// startProgress is the StartProgress of a completion, until its first comparison has called it.
+	startProgress func()
 }
 
 // isRefused reports whether write is certain to store nothing, so that its body is read only for its fingerprint.
@@ -280,7 +282,7 @@ func (g *Gateway) findEarlierOutcome(write *pendingWrite, deadline time.Duration
 // movePieces uploads the body again from its first copy, since the client's stream is consumed (R19).
 func (g *Gateway) movePieces(write *pendingWrite, ownerVersion clustermap.Version) error {
 	g.watcher.WaitForVersion(ownerVersion, holdTimeout)
-	memory, err := g.reserveReaders(write, 1)
+	memory, err := g.reserveReaders(write, 1, write.Object.Size)
 	if err != nil {
 		return err
 	}

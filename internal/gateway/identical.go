@@ -17,13 +17,16 @@ const maxComparisonAttempts = 4
 // comparisonReaderCount is the memory of a comparison, in readers: those of both bodies, and as much as a third for its scratch buffer.
 const comparisonReaderCount = 3
 
-// commitComparedPut commits a put that a create-only rule admits only if its bytes equal the current version's (R31).
+// comparedPartsPerPage is the limit of each listing of the parts that a comparison reads.
+const comparedPartsPerPage = 1000
+
+// commitComparedPut commits a put or a completion that a create-only rule admits only if its bytes equal the current version's (R31).
 func (g *Gateway) commitComparedPut(write *pendingWrite) (metadatarpc.Outcome, error) {
 	cause := "it keeps changing"
 	for range maxComparisonAttempts {
 		// Even after a failure the owner may decide the put, as it does if the key is now absent.
 		comparisonErr := g.compareWithCurrent(write)
-		if errors.Is(comparisonErr, object.ErrOverloaded) {
+		if errors.Is(comparisonErr, object.ErrOverloaded) || errors.Is(comparisonErr, object.ErrClientGone) {
 			return metadatarpc.Outcome{}, comparisonErr
 		} else if comparisonErr != nil {
 			cause = comparisonErr.Error()
@@ -40,7 +43,15 @@ func (g *Gateway) commitComparedPut(write *pendingWrite) (metadatarpc.Outcome, e
 
 // compareWithCurrent adds the key's current version and the result of the comparison to write.Details, unless it fails.
 func (g *Gateway) compareWithCurrent(write *pendingWrite) error {
-	if write.Object.Size > pacedBytes {
+	content, partsDigest, client := &write.Object, metadatarpc.PartsDigest{}, object.Client(nil)
+	if write.Operation == metadatarpc.OperationCompleteUpload {
+		write.permit.Suspend()
+		var err error
+		if content, partsDigest, err = g.joinListedParts(write); err != nil {
+			return err
+		}
+		client = write.request.Client // Like a copy, a small request causes long reads.
+	} else if content.Size > pacedBytes {
 		write.permit.Suspend()
 	}
 	current, err := g.HeadObject(write.name)
@@ -48,22 +59,48 @@ func (g *Gateway) compareWithCurrent(write *pendingWrite) error {
 		return err
 	}
 	g.suspendIfUnreachable(write, current)
-	current = current.SelectRange(0, write.Object.Size)
-	memory, err := g.reserveReaders(write, comparisonReaderCount)
+	current = current.SelectRange(0, content.Size)
+	memory, err := g.reserveReaders(write, comparisonReaderCount, content.Size)
 	if err != nil {
 		return err
 	}
 	defer memory.release()
-	isEqual, err := g.hasEqualBytes(&write.Object, current)
+	isEqual, err := g.hasEqualBytes(content, current, client)
 	if err == nil {
 		details := write.ensureDetails()
-		details.ComparedVersion, details.HasEqualBytes = metadatarpc.GetVersionID(current), isEqual
+		details.ComparedVersion, details.ComparedParts, details.HasEqualBytes = metadatarpc.GetVersionID(current), partsDigest, isEqual
 	}
 	return err
 }
 
-// hasEqualBytes reads both bodies from the storage servers. Unlike OpenObject, it follows neither to other pieces.
-func (g *Gateway) hasEqualBytes(left, right *object.Object) (bool, error) {
+// joinListedParts returns the size and the pieces of the object that the completion write would store now, and the digest of its parts.
+func (g *Gateway) joinListedParts(write *pendingWrite) (joined *object.Object, digest metadatarpc.PartsDigest, err error) {
+	if write.startProgress != nil {
+		write.startProgress()
+		write.startProgress = nil
+	}
+	joined = new(object.Object)
+	for listed := write.Details.Parts; len(listed) > 0; {
+		list := &metadatarpc.PartList{UploadID: write.Details.UploadID, AfterNumber: listed[0].Number - 1, Limit: comparedPartsPerPage, IncludePieces: true}
+		page, err := g.readPartPage(write.name, &metadatarpc.Request{PartList: list, Client: write.request.Client})
+		if err != nil {
+			return nil, digest, err
+		}
+		if len(page.Parts) == 0 || page.Parts[0].Number != listed[0].Number {
+			return nil, digest, fmt.Errorf("%w: number=%d", object.ErrInvalidPart, listed[0].Number)
+		}
+		for index := range page.Parts {
+			if part := &page.Parts[index]; len(listed) > 0 && part.Number == listed[0].Number {
+				digest.AddPart(part)
+				joined.Size, joined.Pieces, listed = joined.Size+part.Object.Size, append(joined.Pieces, part.Object.Pieces...), listed[1:]
+			}
+		}
+	}
+	return joined, digest, nil
+}
+
+// hasEqualBytes reads both bodies from the storage servers, until client, which may be nil, is gone. Unlike OpenObject, it follows neither to other pieces.
+func (g *Gateway) hasEqualBytes(left, right *object.Object, client object.Client) (bool, error) {
 	if left.Size != right.Size || left.Size == 0 {
 		return left.Size == right.Size, nil
 	}
@@ -74,7 +111,7 @@ func (g *Gateway) hasEqualBytes(left, right *object.Object) (bool, error) {
 			return false, err
 		}
 		defer reader.Close()
-		readers[index] = reader
+		readers[index] = clientBoundReader{source: reader, client: client}
 	}
 	stepBytes := min(left.Size, pacedBytes)
 	scratch := buffer.Allocate(2 * int(stepBytes))

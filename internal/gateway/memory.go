@@ -39,13 +39,14 @@ func (g *Gateway) waitForMemory(client object.Client, permit *flow.Permit, byteC
 	return reservation, nil
 }
 
-// reserveReaders reserves the memory to read bodyCount bodies of write's size. After an outage all held writes need it together, so they wait as long as for an owner.
+// reserveReaders reserves the memory to read bodyCount bodies of size bytes.
+// After an outage all held writes need it together, so they wait as long as for an owner.
 // The body is stored, and is freed first: requests that waited with theirs could fill the budget, and wait for one another.
-func (g *Gateway) reserveReaders(write *pendingWrite, bodyCount int64) (memoryReservation, error) {
+func (g *Gateway) reserveReaders(write *pendingWrite, bodyCount, size int64) (memoryReservation, error) {
 	if holder, hasBudget := write.request.Client.(object.MemoryHolder); hasBudget {
 		holder.ReleaseBody()
 	}
-	byteCount := bodyCount * readerBytesFactor * min(write.Object.Size, pacedBytes)
+	byteCount := bodyCount * readerBytesFactor * min(size, pacedBytes)
 	if reservation, isReserved := tryReservation(write.request.Client, byteCount, 0); isReserved {
 		return reservation, nil
 	}

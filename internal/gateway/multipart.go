@@ -72,7 +72,7 @@ func (g *Gateway) CompleteUpload(input *object.CompleteInput) (object.WriteResul
 		return object.WriteResult{}, err
 	}
 	defer write.permit.Release()
-	write.Details.Parts, write.Details.HasClientID = input.Parts, write.mayBeRetry
+	write.Details.Parts, write.Details.HasClientID, write.startProgress = input.Parts, write.mayBeRetry, input.StartProgress
 	write.Object.Size, write.Object.Attributes.Checksum = input.ExpectedSize, input.ExpectedChecksum
 	write.setFingerprint(computeFingerprint(&input.Write, nil, encodeCompletionContent(input)), encodeExpectations(input))
 	if sent, isNormalized := restoreSentConditions(&input.Write); isNormalized {
@@ -102,12 +102,18 @@ func (g *Gateway) ListParts(input object.LookupInput, uploadID string, afterNumb
 	if limit > 0 { // Without parts, the call is a step of a write.
 		request.Permit = &flow.Permit{Tenant: flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket}, Cost: 1 + limit/listPartsPerCost}
 	}
-	reply, err := g.callOwner(input.Name, request)
-	if err == nil {
-		err = reply.Status.GetError()
-	}
+	page, err := g.readPartPage(input.Name, request)
 	if err != nil {
 		return nil, nil, false, err
 	}
-	return &reply.Page.Upload, reply.Page.Parts, reply.Page.Truncated, nil
+	return &page.Upload, page.Parts, page.Truncated, nil
+}
+
+// readPartPage sends request, which has a PartList, to the owner of name.
+func (g *Gateway) readPartPage(name object.Name, request *metadatarpc.Request) (*metadatarpc.Page, error) {
+	reply, err := g.callOwner(name, request)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Page, reply.Status.GetError()
 }

@@ -68,6 +68,13 @@ func (c command) getKey() string {
 	return "key"
 }
 
+func (c command) getHeaders() []object.Header {
+	if !c.hasFlag("content-type") {
+		return nil
+	}
+	return []object.Header{{Name: "content-type", Value: c.arguments["content-type"]}}
+}
+
 func (c command) hasFlag(name string) bool {
 	_, found := c.arguments[name]
 	return found
@@ -239,9 +246,7 @@ func (s *scenario) sendPut(c command) string {
 	if c.hasFlag("collides-with") {
 		input.Body = stringBody{strings.NewReader(c.input), c.arguments["collides-with"]}
 	}
-	if c.hasFlag("content-type") {
-		input.Headers = []object.Header{{Name: "content-type", Value: c.arguments["content-type"]}}
-	}
+	input.Headers = c.getHeaders()
 	return formatResult(s.PutObject(input))
 }
 
@@ -254,7 +259,8 @@ func (s *scenario) sendPatch(c command) string {
 func (s *scenario) sendCopy(c command) string {
 	source := object.CopySource{Name: getName(c.arguments["from"])}
 	source.Conditions.IfMatch = s.parseCondition(c, "source-if-match")
-	return formatResult(s.CopyObject(&object.CopyInput{Write: *s.parseWrite(c), Source: source, ChecksumAlgorithm: c.arguments["checksum"]}))
+	input := &object.CopyInput{Write: *s.parseWrite(c), Source: source, Headers: c.getHeaders(), ChecksumAlgorithm: c.arguments["checksum"]}
+	return formatResult(s.CopyObject(input))
 }
 
 func (s *scenario) sendGet(c command) string {
@@ -291,7 +297,11 @@ func (s *scenario) sendUploadPart(c command) string {
 	upload := s.uploads[c.arguments["upload"]]
 	number, err := strconv.ParseInt(c.arguments["number"], 10, 32)
 	require.NoError(s.t, err)
-	result, err := s.UploadPart(newPart(c.getKey(), c.input, c.arguments["id"], upload.UploadID, int32(number)))
+	part := newPart(c.getKey(), c.input, c.arguments["id"], upload.UploadID, int32(number))
+	if c.hasFlag("collides-with") {
+		part.Body = stringBody{strings.NewReader(c.input), c.arguments["collides-with"]}
+	}
+	result, err := s.UploadPart(part)
 	if err == nil {
 		upload.Parts = append(upload.Parts[:number-1], object.CompletedPart{Number: int32(number), ETag: result.ETag.String()})
 	}

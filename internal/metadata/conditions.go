@@ -18,7 +18,7 @@ func (w *clientWrite) checkConditions() metadatarpc.Status {
 	administrativeDelete := w.Administrator && w.Operation == metadatarpc.OperationDelete &&
 		!w.clusterMap.IsRevoked(w.authorization, clustermap.PermitAdministrator, w.bucket.Name, w.key)
 	isBlind := !isGuarded(w.Conditions) && !isGuarded(w.uploadConditions)
-	// StatusCreateOnly means that no other rule refuses the write, which decidePut relies on.
+	// StatusCreateOnly means that no other rule refuses the write, which checkContent relies on.
 	status := metadatarpc.StatusOK
 	for _, rule := range w.bucket.WriteRules {
 		switch {

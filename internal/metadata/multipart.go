@@ -116,11 +116,16 @@ func (w *clientWrite) decideCompleteUpload() (metadatarpc.Outcome, error) {
 			return nil
 		})
 	}
-	version, status := w.prefetched.assembly.version, w.prefetched.assembly.status
+	version, status, isIdentical := w.prefetched.assembly.version, w.prefetched.assembly.status, false
 	if status == metadatarpc.StatusOK {
-		status = w.checkConditions()
+		status, isIdentical = w.checkContent(&version)
 	}
-	if status != metadatarpc.StatusOK {
+	if isIdentical {
+		status = w.getComparison(w.prefetched.assembly.partsDigest)
+	}
+	if status == metadatarpc.StatusNeedsComparison {
+		return metadatarpc.Outcome{Status: status}, nil
+	} else if status != metadatarpc.StatusOK {
 		return w.recordStatus(status), nil
 	}
 	if err := w.checkPiecesSurvive(version.Pieces); errors.Is(err, object.ErrDataLost) {
@@ -129,11 +134,14 @@ func (w *clientWrite) decideCompleteUpload() (metadatarpc.Outcome, error) {
 		return metadatarpc.Outcome{}, err
 	}
 	w.stageUploadRemoval(upload, stored)
-	outcome, err := w.stageVersion(version)
-	w.stageValue(index.KindSetExpiring, getCompletionKey(upload.UploadID), &storedCompletion{
-		Fingerprint: w.Object.Creator.Fingerprint, Outcome: outcome, UploadConditions: upload.Conditions,
-	})
-	return outcome, err
+	completion := &storedCompletion{Fingerprint: w.Object.Creator.Fingerprint, UploadConditions: upload.Conditions}
+	if isIdentical {
+		completion.Outcome, completion.KeptFingerprint = w.stageIdentical(&version), w.current.Creator.Fingerprint
+	} else {
+		completion.Outcome, err = w.stageVersion(version)
+	}
+	w.stageValue(index.KindSetExpiring, getCompletionKey(upload.UploadID), completion)
+	return completion.Outcome, err
 }
 
 // decideRepeatedCompletion answers a client that repeats a successful Complete without its
@@ -144,11 +152,11 @@ func (w *clientWrite) decideRepeatedCompletion() (metadatarpc.Outcome, error) {
 	if err != nil {
 		return metadatarpc.Outcome{}, err
 	}
-	isCurrent := found && w.current != nil && w.current.Creator.Fingerprint == recorded.Fingerprint
+	isCurrent := found && w.current != nil && w.current.Creator.Fingerprint == cmp.Or(recorded.KeptFingerprint, recorded.Fingerprint)
 	isSameRequest := recorded.Fingerprint == w.Object.Creator.Fingerprint || w.matchesFormat3Fingerprint(recorded.Fingerprint)
 	// A request with an ID of its own is no retry, and a condition has only one winner (P2).
 	isSecondWinner := w.Details.HasClientID && (w.Conditions != object.Conditions{} || recorded.UploadConditions != object.Conditions{})
-	if !isCurrent || isSecondWinner || !isSameRequest || !meetsExpectation(w.current, &w.Object) {
+	if !isCurrent || isSecondWinner || !isSameRequest || !meetsExpectation(w.current.Size, recorded.Outcome.Result.Checksum, &w.Object) {
 		return w.recordStatus(metadatarpc.StatusNoSuchUpload), nil
 	}
 	return w.recordOutcome(recorded.Outcome), nil
@@ -213,13 +221,17 @@ func (s *shard) readUploadParts(uploadID string, limit int) (*uploadParts, error
 
 // assembly is the version that a completion's parts form, if status is StatusOK.
 type assembly struct {
-	version object.Object
-	status  metadatarpc.Status
+	version     object.Object
+	status      metadatarpc.Status
+	partsDigest metadatarpc.PartsDigest
 }
 
 func assembleParts(upload *metadatarpc.Entry, stored []metadatarpc.Entry, request *metadatarpc.Write) *assembly {
 	parts, status := selectParts(stored, request.Details.Parts, request.Object.Attributes.Checksum.Algorithm)
 	result := &assembly{status: status}
+	for position := range parts {
+		result.partsDigest.AddPart(&parts[position])
+	}
 	if status == metadatarpc.StatusOK {
 		result.version, result.status = assembleVersion(upload.Object.Attributes, parts, &request.Object)
 	}
@@ -257,9 +269,9 @@ func satisfiesChecksum(actual, expected object.Checksum) bool {
 	return expected.Algorithm == "" || expected.Algorithm == actual.Algorithm && bytes.Equal(expected.Value, actual.Value)
 }
 
-// meetsExpectation reports whether version has the size and the checksum that a completion declares in expected.
-func meetsExpectation(version, expected *object.Object) bool {
-	return satisfiesChecksum(version.Attributes.Checksum, expected.Attributes.Checksum) && (expected.Size == 0 || expected.Size == version.Size)
+// meetsExpectation reports whether size and checksum are those that a completion declares in expected.
+func meetsExpectation(size int64, checksum object.Checksum, expected *object.Object) bool {
+	return satisfiesChecksum(checksum, expected.Attributes.Checksum) && (expected.Size == 0 || expected.Size == size)
 }
 
 // assembleVersion joins parts, and verifies the size and checksum that expected declares.
@@ -282,7 +294,7 @@ func assembleVersion(attributes object.Attributes, parts []object.Part, expected
 	}
 	var err error
 	version.Attributes.Checksum, err = checksum.CombineParts(requested.Algorithm, requested.Composite, parts)
-	if err != nil || !meetsExpectation(&version, expected) {
+	if err != nil || !meetsExpectation(version.Size, version.Attributes.Checksum, expected) {
 		return version, metadatarpc.StatusChecksumMismatch
 	}
 	version.Parts = summarizeParts(parts, version.Attributes.Checksum.Composite)

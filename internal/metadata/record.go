@@ -25,6 +25,8 @@ type storedCompletion struct {
 	Outcome     metadatarpc.Outcome
 	// UploadConditions is absent before format 4.
 	UploadConditions object.Conditions
+	// KeptFingerprint is that of the creator of the version that an identical completion kept (R31). It is 0 otherwise, and before format 7.
+	KeptFingerprint uint64
 }
 
 // getCreatorOutcome returns the outcome of the request that wrote version. The

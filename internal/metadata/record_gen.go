@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *storedCompletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Fingerprint)
 	o, err = z.Outcome.MarshalMsg(o)
 	if err != nil {
@@ -22,6 +22,7 @@ func (z *storedCompletion) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "UploadConditions")
 		return
 	}
+	o = msgp.AppendUint64(o, z.KeptFingerprint)
 	return
 }
 
@@ -58,6 +59,14 @@ func (z *storedCompletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeptFingerprint, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeptFingerprint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -72,7 +81,7 @@ func (z *storedCompletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *storedCompletion) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Outcome.Msgsize() + z.UploadConditions.Msgsize()
+	s = 1 + msgp.Uint64Size + z.Outcome.Msgsize() + z.UploadConditions.Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -88,7 +88,9 @@ func readPartPage(view shardView, request *metadatarpc.Request) (*metadatarpc.Re
 	parts, truncated, err := readParts(view.snapshot, list.UploadID, max(list.AfterNumber, 0), max(list.Limit, 0))
 	page.Truncated = truncated
 	for _, part := range parts {
-		part.Object.Pieces = nil
+		if !list.IncludePieces {
+			part.Object.Pieces = nil
+		}
 		page.Parts = append(page.Parts, object.Part{Number: part.PartNumber, Object: part.Object})
 	}
 	return newPageReply(page), err

@@ -226,7 +226,7 @@ func (w *clientWrite) recordStatus(status metadatarpc.Status) metadatarpc.Outcom
 }
 
 func (w *clientWrite) decidePut() (metadatarpc.Outcome, error) {
-	if status := w.checkConditions(); status == metadatarpc.StatusCreateOnly && w.mayBeIdentical() {
+	if status, isIdentical := w.checkContent(&w.Object); isIdentical {
 		return w.decideIdenticalPut(), nil
 	} else if status != metadatarpc.StatusOK {
 		return w.recordStatus(status), nil
@@ -253,15 +253,19 @@ func (w *clientWrite) decideCopyInPlace() (metadatarpc.Outcome, error) {
 	if !w.Details.SourceConditions.AllowsCopy(w.current) {
 		return w.recordStatus(metadatarpc.StatusSourcePrecondition), nil
 	}
-	if status := w.checkConditions(); status != metadatarpc.StatusOK {
+	version := *w.current
+	if !w.Details.KeepHeaders {
+		version.Attributes.Headers = w.Object.Attributes.Headers
+	}
+	status, isIdentical := w.checkContent(&version)
+	if status != metadatarpc.StatusOK {
 		return w.recordStatus(status), nil
 	}
 	if err := w.checkPiecesSurvive(w.current.Pieces); err != nil {
 		return metadatarpc.Outcome{}, err
 	}
-	version := *w.current
-	if !w.Details.KeepHeaders {
-		version.Attributes.Headers = w.Object.Attributes.Headers
+	if isIdentical { // It has the current version's own pieces, so nothing needs a comparison.
+		return w.stageIdentical(&version), nil
 	}
 	return w.stageVersion(version)
 }

@@ -173,6 +173,8 @@ type CompleteInput struct {
 	// ExpectedChecksum and ExpectedSize are verified unless they are zero.
 	ExpectedChecksum Checksum
 	ExpectedSize     int64
+	// StartProgress, if set, is called at most once, before the parts are compared with the current version. That takes as long as a copy.
+	StartProgress func()
 }
 
 // LookupInput reads the current version of a key.

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
@@ -19,12 +21,14 @@ const (
 	racingPutCount   = 4
 )
 
-// putRace is the puts without a condition of one key under a create-only rule. They send two bodies that claim the same MD5 (R31).
+// putRace is the puts, completions and copies without a condition of one key under a create-only rule. They send two bodies that claim the same MD5 (R31).
 type putRace struct {
 	name   object.Name
 	bodies [2]*payload
 	// stored is the body that the responses so far imply, or nil.
 	stored *payload
+	// etag is that of the first success, or zero. It depends on whether a put or a completion has won.
+	etag object.ETag
 }
 
 // runPutRaces checks that all puts of the winner's bytes succeed, that all others are refused, and that the bytes stay readable.
@@ -59,12 +63,48 @@ func (c *client) runPutRaces() {
 	}
 }
 
-func (c *client) sendRacingPut(race *putRace, body *payload) {
+// racingWrite is one attempt of a write in a putRace.
+type racingWrite func(*role.Gateway) (object.WriteResult, error)
+
+// prepareRacingWrite draws a put of body, a completion, or a copy of the key onto itself. It returns nil if the upload of a part fails.
+func (c *client) prepareRacingWrite(race *putRace, body *payload) racingWrite {
 	write := object.Write{Caller: c.newCaller(), Name: race.name}
+	switch choice := c.GetRandom().IntN(4); {
+	case choice == 0 && race.stored == body:
+		input := object.CopyInput{Write: write, Source: object.CopySource{Name: race.name}, KeepSourceHeaders: true}
+		return func(gateway *role.Gateway) (object.WriteResult, error) { return gateway.Store.CopyObject(new(input)) }
+	case choice != 1:
+		return func(gateway *role.Gateway) (object.WriteResult, error) {
+			return gateway.Store.PutObject(body.newInput(write))
+		}
+	}
+	completion := object.CompleteInput{Write: write, Parts: []object.CompletedPart{{Number: 1, ETag: object.ETag{Digest: body.digest}.String()}}}
+	if c.sendUnrecorded(func(gateway *role.Gateway) (err error) {
+		completion.UploadID, err = gateway.Store.CreateUpload(new(write), object.Attributes{})
+		return err
+	}) != nil || c.sendUnrecorded(func(gateway *role.Gateway) error {
+		put, name := body.newInput(write), object.PartName{UploadID: completion.UploadID, PartNumber: 1}
+		_, err := gateway.Store.UploadPart(&object.PartInput{Write: write, PartName: name, Body: put.Body, Size: put.Size})
+		return err
+	}) != nil {
+		return nil
+	}
+	return func(gateway *role.Gateway) (object.WriteResult, error) {
+		return gateway.Store.CompleteUpload(new(completion))
+	}
+}
+
+func (c *client) sendRacingPut(race *putRace, body *payload) {
+	send := c.prepareRacingWrite(race, body)
+	if send == nil {
+		return
+	}
 	put := c.newRequest(history.Operation{}, func(gateway *role.Gateway, _ *history.Operation) error {
-		result, err := gateway.Store.PutObject(body.newInput(write))
-		if err == nil && result.ETag != (object.ETag{Digest: body.digest}) {
-			c.Fail(fmt.Errorf("R31: a put of key=%q got the ETag %s, expected %s", race.name.Key, result.ETag, body.getContent()))
+		result, err := send(gateway)
+		race.etag = cmp.Or(race.etag, result.ETag)
+		isOfBody := result.ETag == object.ETag{Digest: body.digest} || result.ETag == object.ETag{Digest: md5.Sum(body.digest[:]), Suffix: 1}
+		if err == nil && (result.ETag != race.etag || !isOfBody) {
+			c.Fail(fmt.Errorf("R31: a write of key=%q got the ETag %s, expected %s", race.name.Key, result.ETag, race.etag))
 		}
 		return err
 	})

@@ -20,8 +20,7 @@ var (
 	emptyLogMutant = newMutant(4, "a batch holds no records", "metadata/commitlog/commit.go",
 		"encodeBatch(batchHeader, closed.records)", "encodeBatch(batchHeader, nil)")
 	unconditionalCompletionMutant = newMutant(15, "a completion ignores its conditions", "metadata/multipart.go",
-		"		status = w.checkConditions()\n	}\n	if status != metadatarpc.StatusOK {\n		return w.recordStatus(status), nil\n	}\n	if err := w.checkPiecesSurvive(",
-		"	}\n	if status != metadatarpc.StatusOK {\n		return w.recordStatus(status), nil\n	}\n	if err := w.checkPiecesSurvive(")
+		"status, isIdentical = w.checkContent(&version)", "isIdentical = false")
 )
 
 func init() { registerMutants(emptyLogMutant, unconditionalCompletionMutant) }

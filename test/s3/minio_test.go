@@ -2,10 +2,13 @@ package s3_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
@@ -14,6 +17,7 @@ import (
 func TestMinioClient(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *fixture){
 		"payload forms": testMinioPayloads, "conditions": testMinioConditions, "listing and removal": testMinioListing,
+		"identical copies": testMinioIdenticalCopies,
 	})
 }
 
@@ -83,4 +87,29 @@ func testMinioListing(t *testing.T, f *fixture) {
 	}
 	require.NoError(t, client.RemoveBucket(t.Context(), *f.bucket))
 	require.False(t, mustSucceed(client.BucketExists(t.Context(), *f.bucket))(t))
+}
+
+// bazel-remote refreshes an entry with ComposeObject, which is a multipart copy, and never aborts the upload.
+func testMinioIdenticalCopies(t *testing.T, f *fixture) {
+	client := f.newMinioClient(false)
+	mustSucceed(f.RunCommand("rule", "set", *f.bucket, "create-only"))(t)
+	for _, size := range []int{1000, 2*partBytes + 1} {
+		key, content, options := fmt.Sprint(size), generateContent(1, size), minio.PutObjectOptions{PartSize: partBytes}
+		created := mustSucceed(client.PutObject(t.Context(), *f.bucket, key, bytes.NewReader(content), int64(size), options))(t)
+		source := minio.CopySrcOptions{Bucket: *f.bucket, Object: key}
+		destination := minio.CopyDestOptions{Bucket: *f.bucket, Object: key, ReplaceMetadata: true}
+		require.Equal(t, created.ETag, mustSucceed(client.ComposeObject(t.Context(), destination, source))(t).ETag)
+		require.Equal(t, created.ETag, mustSucceed(client.PutObject(t.Context(), *f.bucket, key, bytes.NewReader(content), int64(size), options))(t).ETag)
+		destination.UserMetadata = map[string]string{"Content-Type": "application/octet-stream"}
+		require.Equal(t, created.ETag, mustSucceed(client.CopyObject(t.Context(), destination, source))(t).ETag)
+		require.Empty(t, mustSucceed(f.reader.ListMultipartUploads(t.Context(), &s3.ListMultipartUploadsInput{Bucket: f.bucket, Prefix: &key}))(t).Uploads)
+
+		destination.UserMetadata = map[string]string{"a": "b"}
+		_, err := client.ComposeObject(t.Context(), destination, source)
+		require.Equal(t, "AccessDenied", minio.ToErrorResponse(err).Code)
+		changed := slices.Concat(content[:size-1], []byte{content[size-1] + 1})
+		_, err = client.PutObject(t.Context(), *f.bucket, key, bytes.NewReader(changed), int64(size), options)
+		require.Equal(t, "AccessDenied", minio.ToErrorResponse(err).Code)
+		f.requireContent(key, content)
+	}
 }

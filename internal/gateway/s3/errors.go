@@ -91,7 +91,8 @@ var storeErrors = []struct {
 	{object.ErrTooManyAbsentBuckets, newError(503, "SlowDown", "The bucket does not exist. So many absent buckets were written to recently that this refusal cannot be recorded. Create the bucket, or correct its name.")},
 	{object.ErrTooManyBuckets, newError(400, "TooManyBuckets", "The cluster has reached its bucket limit.")},
 	{object.ErrRequestMismatch, newError(400, "IdempotencyParameterMismatch", "The request ID was already used with other parameters.")},
-	{object.ErrCreateOnly, newError(403, "AccessDenied", "A create-only rule forbids changing or deleting the object. It admits only a PUT without a condition whose bytes and stored headers equal the object's.").setReason(RefusalWriteRule)},
+	{object.ErrCreateOnly, newError(403, "AccessDenied", "A create-only rule forbids changing or deleting the object. "+
+		"It admits only an upload or copy without a condition whose bytes and stored headers equal the object's.").setReason(RefusalWriteRule)},
 	{object.ErrConditionRequired, newError(403, "AccessDenied", "A write rule requires If-None-Match: *, or If-Match with an ETag, for the key.").setReason(RefusalWriteRule)},
 	{object.ErrAccessRevoked, newError(403, "AccessDenied", "The access key, its grant or the public prefix has been revoked.")},
 	{object.ErrQuotaExceeded, newError(403, "QuotaExceeded", "The write would exceed the bucket's quota. Delete objects, or ask an administrator to raise it.").setReason(RefusalQuota)},

@@ -162,7 +162,7 @@ func (h uploadHandler) abortUpload(r *request) error {
 }
 
 func (h uploadHandler) completeUpload(r *request) (err error) {
-	input := object.CompleteInput{Write: r.getWrite()}
+	input := object.CompleteInput{Write: r.getWrite(), StartProgress: func() { r.startProgress() }}
 	if input.UploadID, err = parseUploadID(&r.message); err != nil {
 		return err
 	}

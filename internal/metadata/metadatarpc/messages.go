@@ -156,6 +156,8 @@ type WriteDetails struct {
 	UndatedFingerprint uint64
 	// CRCs is that of a part's Entry.
 	CRCs []byte
+	// ComparedParts is the PartsDigest of the parts that a completion's comparison has read.
+	ComparedParts [32]byte
 }
 
 // VersionID distinguishes a version from the other versions of its key. A relocation keeps it.
@@ -208,6 +210,8 @@ type PartList struct {
 	UploadID    string
 	AfterNumber int32
 	Limit       int
+	// IncludePieces keeps the pointers of the parts, which only a comparison reads (R31).
+	IncludePieces bool
 }
 
 // Scan reads at most Limit entries of one shard after Cursor, which is empty at the start. A truncated page may be empty.

@@ -837,13 +837,14 @@ func (z *Page) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z PartList) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *PartList) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.UploadID)
 	o = msgp.AppendInt32(o, z.AfterNumber)
 	o = msgp.AppendInt(o, z.Limit)
+	o = msgp.AppendBool(o, z.IncludePieces)
 	return
 }
 
@@ -880,6 +881,14 @@ func (z *PartList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IncludePieces, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludePieces")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -893,8 +902,8 @@ func (z *PartList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z PartList) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.UploadID) + msgp.Int32Size + msgp.IntSize
+func (z *PartList) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.UploadID) + msgp.Int32Size + msgp.IntSize + msgp.BoolSize
 	return
 }
 
@@ -1174,11 +1183,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.PartList == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.PartList.UploadID)
-		o = msgp.AppendInt32(o, z.PartList.AfterNumber)
-		o = msgp.AppendInt(o, z.PartList.Limit)
+		o, err = z.PartList.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PartList")
+			return
+		}
 	}
 	if z.Scan == nil {
 		o = msgp.AppendNil(o)
@@ -1369,44 +1378,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.PartList == nil {
 				z.PartList = new(PartList)
 			}
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.PartList.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PartList")
 				return
-			}
-			for zb0008 > 0 {
-				z.PartList.UploadID, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "PartList", "UploadID")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				z.PartList.AfterNumber, bts, err = msgp.ReadInt32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "PartList", "AfterNumber")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				z.PartList.Limit, bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "PartList", "Limit")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				for ; zb0008 > 0; zb0008-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1422,35 +1397,35 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Scan == nil {
 				z.Scan = new(Scan)
 			}
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Scan")
 				return
 			}
-			for zb0009 > 0 {
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadBytesHeader(bts)
+			for zb0008 > 0 {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadBytesHeader(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Scan", "Cursor")
 					return
 				}
-				if zb0010 > z2c18a699limitArrays {
+				if zb0009 > z2c18a699limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if z.Scan.Cursor == nil || uint32(cap(z.Scan.Cursor)) < zb0010 {
-					z.Scan.Cursor = make([]byte, zb0010)
+				if z.Scan.Cursor == nil || uint32(cap(z.Scan.Cursor)) < zb0009 {
+					z.Scan.Cursor = make([]byte, zb0009)
 				} else {
-					z.Scan.Cursor = z.Scan.Cursor[:zb0010]
+					z.Scan.Cursor = z.Scan.Cursor[:zb0009]
 				}
-				if uint32(len(bts)) < zb0010 {
+				if uint32(len(bts)) < zb0009 {
 					err = msgp.ErrShortBytes
 					return
 				}
-				copy(z.Scan.Cursor, bts[:zb0010])
-				bts = bts[zb0010:]
-				if zb0009--; zb0009 == 0 {
+				copy(z.Scan.Cursor, bts[:zb0009])
+				bts = bts[zb0009:]
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				z.Scan.Limit, bts, err = msgp.ReadIntBytes(bts)
@@ -1458,10 +1433,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Scan", "Limit")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
-				for ; zb0009 > 0; zb0009-- {
+				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1490,41 +1465,41 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0011 uint64
-			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0010 uint64
+			zb0010, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Owner")
 				return
 			}
-			z.Owner = clustermap.IncarnationID(zb0011)
+			z.Owner = clustermap.IncarnationID(zb0010)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0012 uint32
-		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "QueryBuckets")
 			return
 		}
-		if zb0012 > z2c18a699limitArrays {
+		if zb0011 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.QueryBuckets) >= int(zb0012) {
-			z.QueryBuckets = (z.QueryBuckets)[:zb0012]
+		if cap(z.QueryBuckets) >= int(zb0011) {
+			z.QueryBuckets = (z.QueryBuckets)[:zb0011]
 		} else {
-			z.QueryBuckets = make([]clustermap.BucketID, zb0012)
+			z.QueryBuckets = make([]clustermap.BucketID, zb0011)
 		}
 		for za0002 := range z.QueryBuckets {
 			{
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "QueryBuckets", za0002)
 					return
 				}
-				z.QueryBuckets[za0002] = clustermap.BucketID(zb0013)
+				z.QueryBuckets[za0002] = clustermap.BucketID(zb0012)
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1563,7 +1538,7 @@ func (z *Request) Msgsize() (s int) {
 	if z.PartList == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.StringPrefixSize + len(z.PartList.UploadID) + msgp.Int32Size + msgp.IntSize
+		s += z.PartList.Msgsize()
 	}
 	if z.Scan == nil {
 		s += msgp.NilSize
@@ -2263,8 +2238,8 @@ func (z *Write) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendString(o, z.UploadID)
 	o = msgp.AppendInt32(o, z.PartNumber)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
@@ -2323,6 +2298,7 @@ func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.UndatedFingerprint)
 	o = msgp.AppendBytes(o, z.CRCs)
+	o = msgp.AppendBytes(o, (z.ComparedParts)[:])
 	return
 }
 
@@ -2576,6 +2552,14 @@ func (z *WriteDetails) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = msgp.ReadExactBytes(bts, (z.ComparedParts)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ComparedParts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2594,6 +2578,6 @@ func (z *WriteDetails) Msgsize() (s int) {
 	for za0001 := range z.Parts {
 		s += z.Parts[za0001].Msgsize()
 	}
-	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize() + msgp.BytesPrefixSize + len(z.Patch) + 1 + z.ComparedVersion.Creator.Msgsize() + z.ComparedVersion.ETag.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.SourceBucket) + msgp.StringPrefixSize + len(z.SourceKey) + z.SourceAuthorization.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.CRCs)
+	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize() + msgp.BytesPrefixSize + len(z.Patch) + 1 + z.ComparedVersion.Creator.Msgsize() + z.ComparedVersion.ETag.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.SourceBucket) + msgp.StringPrefixSize + len(z.SourceKey) + z.SourceAuthorization.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.CRCs) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }

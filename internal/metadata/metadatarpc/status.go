@@ -60,7 +60,7 @@ const (
 	// StatusStorageFull means that the storage servers have no space for a patched body, or that
 	// the backend has only the space that deletes, flushes and takeovers need.
 	StatusStorageFull
-	// StatusNeedsComparison means that a put succeeds only if its bytes equal those of the current version, which the gateway must check.
+	// StatusNeedsComparison means that a put or a completion succeeds only if its bytes equal those of the current version, which the gateway must check.
 	StatusNeedsComparison
 	// StatusDataLost means that the write needs the bytes of a lost version (R2).
 	StatusDataLost
