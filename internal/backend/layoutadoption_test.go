@@ -1,7 +1,6 @@
 package backend_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -14,8 +13,6 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/backend/replication"
-	"tenure/internal/platform/knownissue"
 )
 
 var adoptionSeedCount = flag.Uint64("adoption-seed-count", 12, "seeds of the tests that start backend servers on disks with different layouts")
@@ -34,6 +31,18 @@ func (c *testCluster) requireKeyInSlots(partitions []backend.Partition) {
 	reader, _ := c.startClient("slot-reader", client.GetDefaultOptions())
 	for _, partition := range partitions {
 		requireKeys(c.t, reader, partition, []string{"key"})
+	}
+}
+
+// requireNoAbsentKey is requireKeyInSlots for a cluster that may refuse requests.
+func (c *testCluster) requireNoAbsentKey(partitions []backend.Partition, runningReaders ...*client.Client) {
+	newReader, _ := c.startClient("absence-reader", client.GetDefaultOptions())
+	for _, reader := range append(runningReaders, newReader) {
+		for _, partition := range partitions {
+			if keys, err := backend.ListAll(reader, partition, "", ""); err == nil {
+				require.Equal(c.t, []string{"key"}, keys, "partition=%s", partition.Name)
+			}
+		}
 	}
 }
 
@@ -140,11 +149,11 @@ func TestEmptyDiskTakesNoLayoutThatItsPeersLack(t *testing.T) {
 	})
 }
 
-// The restore has missed server 0, which confirms the abandoned layout with the two added servers.
-func TestClientIgnoresTheLayoutOfAnOldestServerThatMissedARestore(t *testing.T) {
+// Only servers 1 and 2 start on snapshots. Server 0 confirms the later layout with the two added servers.
+func TestSnapshotsKeepTheirLayoutBesideAnOldestServerThatWasNotReverted(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		partitions := c.putKeyInManySlots()
 		restored := c.cloneDisks(1, 2)
 		c.restartWithEmptyDisks(nil)
 		c.addServers(2)
@@ -160,11 +169,8 @@ func TestClientIgnoresTheLayoutOfAnOldestServerThatMissedARestore(t *testing.T) 
 		for index := range restored {
 			require.EqualValues(t, 1, c.getStatus(index).LayoutVersion, "server=%d", index)
 		}
-		if layout, _ := reader.GetDirectory().GetPlacement(); layout.Version != 1 {
-			violation = fmt.Errorf("a client has layout %d, expected 1", layout.Version)
-		}
+		c.requireNoAbsentKey(partitions, reader)
 	})
-	knownissue.Check(t, 214, violation)
 }
 
 // The stale layout of server 2 and the present one share no replica set, and the present one needs server 0.
@@ -318,19 +324,16 @@ func TestAbandonedServersAreEmptiedAndAddedAgainInTurn(t *testing.T) {
 	}
 }
 
-// restartAfterLayoutReplacements starts each server that exits with ErrLayoutReplaced within duration again, as its systemd unit does.
-func (c *testCluster) restartAfterLayoutReplacements(duration time.Duration) {
-	for deadline := c.Now() + duration; c.Now() < deadline; {
-		c.Sleep(time.Second)
-		for index, node := range c.servers {
-			if errors.Is(node.exitErr, replication.ErrLayoutReplaced) {
-				c.restartServer(index, node.disk)
-			}
+// emptyWaitingServers restarts each server of indexes that has not caught up on an empty disk, as its status advises.
+func (c *testCluster) emptyWaitingServers(indexes ...int) {
+	for _, index := range indexes {
+		if !c.getStatus(index).IsCaughtUp() {
+			c.restartServer(index, localstore.NewMemoryDisk())
 		}
 	}
 }
 
-// startAddedServersFirst adds servers 3 to 5, restores an earlier backup, and starts those three first. Only abandonedIndexes keep their disks at first.
+// startAddedServersFirst adds servers 3 to 5, reverts the others to snapshots, and starts those three first. Only abandonedIndexes keep their disks at first.
 func (c *testCluster) startAddedServersFirst(abandonedIndexes ...int) {
 	restored := c.cloneDisks(0, 1, 2)
 	c.addServers(3)
@@ -344,11 +347,11 @@ func (c *testCluster) startAddedServersFirst(abandonedIndexes ...int) {
 	c.startServers(time.Second, 4, 3, 5)
 	c.Sleep(2 * time.Second)
 	c.exchangeDisks(restored)
-	c.restartAfterLayoutReplacements(c.DrawDuration(2*time.Second, 8*time.Second))
+	c.Sleep(c.DrawDuration(2*time.Second, 8*time.Second))
 	for _, index := range abandonedIndexes {
 		c.restartServer(index, localstore.NewMemoryDisk())
 	}
-	c.restartAfterLayoutReplacements(15 * time.Second)
+	c.Sleep(15 * time.Second)
 }
 
 // Whether an empty disk takes the abandoned layout of server 4 depends on the seed.
@@ -357,6 +360,8 @@ func TestEmptiedServersJoinAfterAStartBesideAnAbandonedOne(t *testing.T) {
 	runAdoptionSeeds(t, func(_ *testing.T, c *testCluster) {
 		partitions := c.putKeyInManySlots()
 		c.startAddedServersFirst(4)
+		c.requireNoAbsentKey(partitions)
+		c.emptyWaitingServers(3, 4, 5)
 		c.waitForCatchUp(time.Minute)
 		c.waitForPlacement(time.Minute)
 		c.requireKeyInSlots(partitions)
@@ -366,20 +371,18 @@ func TestEmptiedServersJoinAfterAStartBesideAnAbandonedOne(t *testing.T) {
 // Server 3 catches up from its two abandoned peers, so its disk must be emptied again.
 func TestEmptiedServerJoinsAfterAStartBesideTwoAbandonedOnes(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		partitions := c.putKeyInManySlots()
 		c.startAddedServersFirst(4, 5)
-		if status := c.getStatus(3); status.IsLayoutUnconfirmed {
-			violation = fmt.Errorf("server 3 has not joined: %s", status.DescribeCatchUp())
-			c.restartServer(3, localstore.NewMemoryDisk())
-		}
+		c.requireNoAbsentKey(partitions)
+		c.emptyWaitingServers(3)
 		c.waitForPlacement(time.Minute)
+		c.requireKeyInSlots(partitions)
 	})
-	knownissue.Check(t, 275, violation)
 }
 
 // Servers 1 and 2 cannot catch up without server 0, which has no replica set with both of them in the abandoned layout.
-func TestEmptiedRestoredServerLeavesAnAbandonedLayout(t *testing.T) {
+func TestEmptiedServerBesideSnapshotsAndALaterLayoutJoinsOnceEmptiedAgain(t *testing.T) {
 	t.Parallel()
 	runAdoptionSeeds(t, func(t *testing.T, c *testCluster) {
 		partitions := c.putKeyInManySlots()
@@ -397,10 +400,16 @@ func TestEmptiedRestoredServerLeavesAnAbandonedLayout(t *testing.T) {
 		c.startServers(time.Second, []int{0, 3, 4, 5}[:len(c.servers)-2]...)
 		c.Sleep(3 * time.Second)
 		c.exchangeDisks(restored)
-		c.restartAfterLayoutReplacements(15 * time.Second)
+		c.Sleep(15 * time.Second)
+		c.requireNoAbsentKey(partitions)
+		c.crashServers([]int{3, 4, 5}[:len(c.servers)-3]...)
+		c.emptyWaitingServers(0)
+		c.Sleep(15 * time.Second)
 		c.requireKeyInSlots(partitions)
-		c.restartServer(3, localstore.NewMemoryDisk())
-		c.restartAfterLayoutReplacements(10 * time.Second)
+		for index := 3; index < len(c.servers); index++ {
+			c.restartServer(index, localstore.NewMemoryDisk())
+		}
+		c.Sleep(10 * time.Second)
 		c.waitForPlacement(time.Minute)
 		c.waitForCatchUp(time.Second)
 	})

@@ -1,8 +1,6 @@
 package backend_test
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -15,7 +13,6 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/cluster/witness"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/rpc"
 )
 
@@ -83,10 +80,10 @@ func TestSnapshotsOfDrainedServersServeNothingUntilTheOthersAreRestoredToo(t *te
 	}
 }
 
-// Server 4 was drained before the backup, and server 3 after it. Server 4 keeps running during the restore, and is then stopped.
-func TestRestoredServersServeOnceADrainedOneThatMissedTheRestoreHasStopped(t *testing.T) {
+// Server 4 was drained before the snapshots, and server 3 after them. Server 4 keeps running while the others are reverted, and is then stopped.
+// It cannot be told from a current server that has crashed, so its report holds until a restart.
+func TestSnapshotsServeNoMovedSlotUntilTheyRestartWithoutADrainedServer(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runCluster(t, backend.ModelOrdered, 5, 1, func(c *testCluster) {
 		drainServer := func(index int) {
 			require.NoError(t, c.callDrain(0, index, true))
@@ -101,37 +98,31 @@ func TestRestoredServersServeOnceADrainedOneThatMissedTheRestoreHasStopped(t *te
 		c.Sleep(5 * time.Second)
 		c.crashServer(4)
 		c.Sleep(time.Minute)
-		if status := c.getStatus(3); !status.IsCaughtUp() {
-			violation = errors.New(status.DescribeCatchUp())
-			require.ErrorContains(t, violation, "if a restore has missed backend-04, stop it, and restart this server")
-		}
+		require.Contains(t, c.getStatus(3).DescribeCatchUp(), "if a restore has missed backend-04, stop it, and restart this server")
+		c.requireNoAbsentKey(partitions)
 		c.exchangeDisks(c.cloneDisks(0, 1, 2, 3))
 		c.Sleep(5 * time.Second)
 		require.True(t, c.getStatus(3).IsCaughtUp())
 		c.requireKeyInSlots(partitions)
 	})
-	knownissue.Check(t, 382, violation)
 }
 
-// Server 6 was drained before the backup, and three others after it. Server 6 keeps running during the restore.
-func TestRestoredServersIgnoreTheLayoutOfADrainedServerThatMissedTheRestore(t *testing.T) {
+// Server 6 was drained before the snapshots, and three others after them. Server 6 keeps running while the others are reverted.
+func TestSnapshotsBesideTheLayoutOfADrainedServerHideNoKey(t *testing.T) {
 	t.Parallel()
-	var violation error
 	for _, firstIndex := range []int{0, 3} {
 		runCluster(t, backend.ModelOrdered, 7, 1, func(c *testCluster) {
 			require.NoError(t, c.callDrain(0, 6, true))
 			c.Sleep(time.Second)
-			restoredVersion := c.waitForPlacement(time.Minute).Version
+			c.waitForPlacement(time.Minute)
+			partitions := c.putKeyInManySlots()
 			restored := c.cloneDisks(0, 1, 2, 3, 4, 5)
 			c.drainAfterSnapshots(firstIndex)
 			c.exchangeDisks(restored)
 			c.Sleep(5 * time.Second)
-			if status := c.getStatus(3 - firstIndex); status.LayoutVersion != restoredVersion {
-				violation = fmt.Errorf("firstIndex=%d: a restored server has layout %d, expected %d: %s", firstIndex, status.LayoutVersion, restoredVersion, status.DescribeCatchUp())
-			}
+			c.requireNoAbsentKey(partitions)
 		})
 	}
-	knownissue.Check(t, 383, violation)
 }
 
 func TestAcceptLossResumesADrainOnSnapshotsFromBeforeItsFirstBatch(t *testing.T) {

@@ -117,10 +117,9 @@ func TestWitnessOfAnAbandonedHistoryDoesNotStopARunningClient(t *testing.T) {
 	})
 }
 
-// The snapshots are a restored backup. The witness missed the restore, and returns while two backend servers restart, so no controller can refuse its disk.
-func TestWitnessThatMissedARestoreDoesNotBlockTwoBackendRestarts(t *testing.T) {
+// The witness was not reverted with the backend disks, and returns while two backend servers restart, so no controller can refuse its disk.
+func TestWitnessOfALaterHistoryBlocksTwoBackendRestartsUntilItStops(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		f, idle, snapshots := recordWriteAfterSnapshots(t, c)
 		c.restartAllWithDisks(snapshots)
@@ -135,13 +134,10 @@ func TestWitnessThatMissedARestoreDoesNotBlockTwoBackendRestarts(t *testing.T) {
 		}
 		c.waitForCatchUp(time.Second)
 		c.Sleep(10 * time.Second)
-		if violation = idle.Put(logPartition, "later", nil); violation != nil {
-			require.ErrorContains(t, violation, witnessName)
-		}
+		require.ErrorContains(t, idle.Put(logPartition, "later", nil), witnessName)
 		f.process.Crash()
 		putKeys(t, idle, logPartition, "later")
 	})
-	knownissue.Check(t, 348, violation)
 }
 
 // The only witness has stopped with the backend servers.

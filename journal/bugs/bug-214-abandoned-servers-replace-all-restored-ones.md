@@ -1,4 +1,4 @@
-# Bug 214: nodes follow abandoned backend servers that had replaced all restored ones (partly open)
+# Bug 214: nodes follow abandoned backend servers that had replaced all restored ones
 
 **Found by** a model, attacking its own fix of bug 212.
 
@@ -32,3 +32,6 @@ The same evidence could delay the start there, which was not tried. The restored
 
 An independent model found that the fix also misses a cluster whose storage servers were all replaced too, since the witnesses of the abandoned map then have current disks. In two runs, 146 and 265 creates were acknowledged in that history, and the restored storage disks joined it.
 Every disk that this map needs is then that of a cluster which was never restored, so only a wait for its drained servers could prevent it, which is rejected above. Both cases omit a step of the restore procedure.
+
+**Closed by [the explicit restore](../explicit-restore.md),** which supersedes the open cases and expected failures above. The servers that joined later keep the earlier cluster ID, so the restored nodes and they refuse each other. `TestRestoreIgnoresServersThatHadReplacedAllRestoredOnes` and `TestRestoreWithoutTheOldestBackendServerIgnoresLaterOnes` apply both open cases to real processes.
+The fix above was deleted, with its test and mutant.

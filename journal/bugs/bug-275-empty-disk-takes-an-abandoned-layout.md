@@ -1,4 +1,4 @@
-# Bug 275: an emptied backend server never joins after it has started beside an abandoned one (partly open)
+# Bug 275: an emptied backend server never joins after it has started beside an abandoned one
 
 **Found by** an independent model, attacking the fix of bug 219. It showed in 4 of 8 runs on real processes.
 
@@ -29,3 +29,6 @@ On real processes, in one run of each case before and after, both waiting server
 **The second attempt that failed.** An empty disk took no boot until a confirmed layout named its server, unless its set had the oldest server. That test then passed on 40 seeds.
 But no disk could be refilled while the oldest set was down: in `TestEmptyDisksBecomeNoFoundersBesideReplacedOnes`, three replacements in turn lost the set's keys.
 Discarding a disk that has caught up was rejected without a trial, since the evidence is the same as when old servers start on snapshots by mistake. Nothing safe is left to try.
+
+**Closed by [the explicit restore](../explicit-restore.md),** which supersedes the open cases and expected failures above. An empty disk of the restored cluster cannot connect to a server that missed the restore: `TestEmptyDiskTakesNothingFromServersThatMissedARestore`, and the case of an empty directory in `TestRestoreWithoutTheOldestBackendServerIgnoresLaterOnes`.
+The fix above was deleted. Beside undeclared snapshots, an empty disk may again take a layout that nobody continues. It then waits until it is emptied again.

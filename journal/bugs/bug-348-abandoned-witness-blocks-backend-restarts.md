@@ -1,4 +1,4 @@
-# Bug 348: a storage disk that missed a restore blocks the restart of two backend servers (open)
+# Bug 348: a storage disk that missed a restore blocks the restart of two backend servers
 
 **Found by** an independent model, testing the fix of [bug 345](bug-345-restarted-witnesses-are-ignored.md), which caused it.
 
@@ -25,3 +25,6 @@ But the evidence is symmetric. In the simulator, a client that had run across a 
 **Workaround.** Stop the storage server that the status names.
 
 **Test.** `TestWitnessThatMissedARestoreDoesNotBlockTwoBackendRestarts` in the simulator is expected to fail. It requires the name, and the recovery after the stop.
+
+**Closed by [the explicit restore](../explicit-restore.md),** which supersedes the open cases and expected failures above. The storage server has the earlier cluster ID, so no node reads its record: `TestStorageServerThatMissedARestoreDoesNotBlockTwoBackendRestarts`.
+After an undeclared revert its record is true evidence of a rollback, so the refusal is the right answer.

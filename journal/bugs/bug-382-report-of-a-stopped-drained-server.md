@@ -1,4 +1,4 @@
-# Bug 382: restored backend servers keep the report of a drained server that missed the restore (open)
+# Bug 382: restored backend servers keep the report of a drained server that missed the restore
 
 **Found by** an independent model, testing the fix of [bug 377](bug-377-accepted-loss-under-a-stale-layout.md), which caused it. Nothing is lost.
 
@@ -13,3 +13,6 @@ Disregarding the reports of servers without slots ended it, as part of a change 
 **What holds.** The status now names the reporting server and the remedy.
 
 **Test.** `TestRestoredServersServeOnceADrainedOneThatMissedTheRestoreHasStopped` is expected to fail. It also checks that message and the remedy.
+
+**Closed by [the explicit restore](../explicit-restore.md),** which supersedes the open cases and expected failures above. The drained server has the earlier cluster ID, so no restored server hears its report: `TestRestoreIgnoresADrainedServerThatKeepsRunning`. The plan also refuses while that server answers.
+After an undeclared revert its report is true evidence of a rollback, so the refusal stays.

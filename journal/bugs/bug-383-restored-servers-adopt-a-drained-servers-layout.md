@@ -1,4 +1,4 @@
-# Bug 383: restored backend servers adopt the layout of a drained server that missed the restore (open)
+# Bug 383: restored backend servers adopt the layout of a drained server that missed the restore
 
 **Found by** an independent model, testing the restore procedure. `15bf3d2` shows it too.
 
@@ -25,3 +25,6 @@ That exception alone is probably insufficient. A later model found these gaps by
 - `isDrainComplete` describes only the reply. A confirmed coordinator also sends each layout that it commits to every server, and the handler of `OfferLayout` treats that as confirmed.
 - After a cancel, the missed server is a peer again. For a replica set that it once had, `buildFormerHeartbeat` answers with the lineage from before the backup and the abandoned layout's version. `hasPeerWithLayout` can count that as evidence.
 - `IsNewerThan` compares only the fingerprint, the version and the servers' identities. So the missed server cannot tell a restored layout from one that is merely behind.
+
+**Closed by [the explicit restore](../explicit-restore.md),** which supersedes the open cases and expected failures above. The drained server has the earlier cluster ID, so no restored server hears its layout: `TestRestoreIgnoresADrainedServerThatKeepsRunning`. The plan also refuses while that server answers.
+After an undeclared revert the outage stays, and no key reads as absent (`TestSnapshotsBesideTheLayoutOfADrainedServerHideNoKey`).

@@ -44,8 +44,6 @@ func init() {
 	const evidence = "backend/replication/layoutevidence.go"
 	register("TestAbandonedServersPassOnNoLayoutDuringAStart", newMutant(32, "servers that joined later confirm their own layout", evidence, "if r.members[0] <=", "if true || r.members[0] <="))
 	register("TestRestoredDiskAwaitsItsLatePeerBesideOneThatTheRestoreMissed", newMutant(32, "a disk gives up slots without a peer's evidence", evidence, "return !needsEvidence", "return true"))
-	register("TestStartingNodeLeavesServersThatHadReplacedAllRestoredOnes", newMutant(32, "a node starts on the layout that a restore has abandoned", "cluster/witness/restore.go",
-		"if replies.hasRestoredStorage() &&", "if false &&"))
 	const staleLayout, layoutCheck = "backend/replication/stalelayout.go", "backend/client/layoutcheck.go"
 	register("TestNewClientIgnoresTheLayoutOnSnapshotsOfDrainedServers", newMutant(32, "a replica set serves slots that a confirmed layout has moved", staleLayout,
 		"refused.Slots[slotIndex].Epoch > current.Slots[slotIndex].Epoch", "false"))

@@ -14,24 +14,14 @@ import (
 
 // waitForFirstLayout has its own goroutine, so that a layout is installed while other calls still wait for a dead server.
 func (s *Server) waitForFirstLayout() {
-	// replaceableSince keeps a server that lags by one layout from causing a replacement.
-	replaceableSince := s.endpoint.Runtime.Now()
 	for s.ctx.Err() == nil {
-		var replacement *backendrpc.Layout
 		switch _, isCommitted := s.directory.GetPlacement(); {
 		case !isCommitted:
 			s.findFirstLayout(s.locator)
 		case s.directory.IsLayoutConfirmed() || s.view.Load().hasCaughtUp():
 			return
-		case s.view.Load().hasFailingPeer() || s.directory.IsUnknownToOthers():
-			offers := s.requestFirstLayouts(s.locator)
-			s.leaveStaleLayout(s.locator, offers.layouts)
-			replacement = s.findReplacementLayout(offers)
-		}
-		if now := s.endpoint.Runtime.Now(); replacement == nil {
-			replaceableSince = now
-		} else if now-replaceableSince >= s.options.ExclusionDelay {
-			s.replaceLayout(replacement)
+		case s.view.Load().hasFailingPeer():
+			s.leaveStaleLayout(s.locator)
 		}
 		s.endpoint.Runtime.Sleep(s.options.RetryInterval * time.Duration(len(s.locator.Servers)) / backendrpc.ReplicaCount)
 	}
@@ -40,8 +30,7 @@ func (s *Server) waitForFirstLayout() {
 // findFirstLayout adopts the layout of any configured server. If none has one, this disk becomes a founder, and once all are
 // founders it creates the backend. So a disk that finds a layout without being a founder is an addition or a replacement (R24).
 func (s *Server) findFirstLayout(configured *placement.Placement) {
-	offers := s.requestFirstLayouts(configured)
-	layouts, errs := offers.layouts, offers.errs
+	layouts, errs := s.requestFirstLayouts(configured)
 	if slices.ContainsFunc(layouts, func(layout *backendrpc.Layout) bool { return layout != nil }) {
 		if chosen := chooseUnconfirmedLayout(s.self.Name, configured.Layout, layouts, errs); chosen != nil {
 			if _, isCommitted := s.directory.GetPlacement(); !isCommitted {
@@ -73,7 +62,8 @@ func (s *Server) findFirstLayout(configured *placement.Placement) {
 
 // leaveStaleLayout serves an empty disk whose peers do not all answer. It may have taken the layout of a server that was drained while
 // it was down. A newer one replaces that if every peer in it has it, so no disk with an older layout takes part in the catch-up.
-func (s *Server) leaveStaleLayout(configured *placement.Placement, layouts []*backendrpc.Layout) {
+func (s *Server) leaveStaleLayout(configured *placement.Placement) {
+	layouts, _ := s.requestFirstLayouts(configured)
 	for _, layout := range layouts {
 		if layout == nil || !s.view.Load().hasFailingPeer() {
 			continue
@@ -89,34 +79,23 @@ func (s *Server) leaveStaleLayout(configured *placement.Placement, layouts []*ba
 	}
 }
 
-// layoutOffers holds the results of requestFirstLayout, parallel to the configured servers.
-type layoutOffers struct {
-	// confirmedLayouts is layouts with nil in place of each unconfirmed one.
-	layouts, confirmedLayouts []*backendrpc.Layout
-	errs                      []error
-}
-
-func (s *Server) requestFirstLayouts(configured *placement.Placement) layoutOffers {
-	errs, layouts := make([]error, len(configured.Servers)), make([]*backendrpc.Layout, len(configured.Servers))
-	confirmedLayouts := slices.Clone(layouts)
+// requestFirstLayouts returns the results of requestFirstLayout, parallel to the configured servers.
+func (s *Server) requestFirstLayouts(configured *placement.Placement) (layouts []*backendrpc.Layout, errs []error) {
+	layouts, errs = make([]*backendrpc.Layout, len(configured.Servers)), make([]error, len(configured.Servers))
 	_ = sched.RunParallel(s.endpoint.Runtime, len(errs), len(errs), func(index int) error {
-		isConfirmed := false
 		if errs[index] = backendrpc.ErrNoLayout; configured.Servers[index].Name != s.self.Name {
-			layouts[index], isConfirmed, errs[index] = s.requestFirstLayout(configured.Servers[index].GetPeer())
-		}
-		if isConfirmed {
-			confirmedLayouts[index] = layouts[index]
+			layouts[index], errs[index] = s.requestFirstLayout(configured.Servers[index].GetPeer())
 		}
 		return nil
 	})
-	return layoutOffers{layouts: layouts, confirmedLayouts: confirmedLayouts, errs: errs}
+	return layouts, errs
 }
 
 // requestFirstLayout returns the layout of other, if it has one, and adopts it if it is confirmed.
-func (s *Server) requestFirstLayout(other rpc.Peer) (layout *backendrpc.Layout, isConfirmed bool, err error) {
+func (s *Server) requestFirstLayout(other rpc.Peer) (*backendrpc.Layout, error) {
 	reply, err := backendrpc.GetLayout.Call(s.endpoint, other, s.options.PeerTimeout, &backendrpc.LayoutRequest{})
 	if err != nil || reply.Layout == nil {
-		return nil, false, err
+		return nil, err
 	}
 	if reply.Layout.Model != string(s.topology.Model) {
 		s.stop(fmt.Errorf("%w: %s has the model %s, and the configuration has %s", backendrpc.ErrTopologyMismatch, other.Name, reply.Layout.Model, s.topology.Model))
@@ -124,7 +103,7 @@ func (s *Server) requestFirstLayout(other rpc.Peer) (layout *backendrpc.Layout, 
 	if reply.IsConfirmed {
 		s.directory.AdoptConfirmedLayout(reply.Layout)
 	}
-	return reply.Layout, reply.IsConfirmed, nil
+	return reply.Layout, nil
 }
 
 // isFirstSet reports whether members has served some slot of layout since the first version.

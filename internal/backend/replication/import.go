@@ -138,9 +138,6 @@ func (s *Server) importGroup(current *view, replica *group) error {
 	if err != nil {
 		return err
 	}
-	if err := s.markDiskUsed(); err != nil {
-		return err
-	}
 	for _, member := range quorum {
 		if err := current.sets[targetSet].inheritLosses(member.Losses); err != nil {
 			return err

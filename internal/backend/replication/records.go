@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/localstore"
@@ -20,8 +19,6 @@ type recordStore struct {
 	// lock guards copies, and is held during a write.
 	lock   *sched.Semaphore
 	copies map[string][]byte
-	// isLayoutReplaced means that the records of this process are keyed by the server indexes of another layout. lock guards it.
-	isLayoutReplaced bool
 }
 
 func newRecordStore(store localstore.Store, runtime sched.Runtime, logger *slog.Logger) *recordStore {
@@ -41,25 +38,8 @@ func (r *recordStore) loadCopy(key string) {
 func (r *recordStore) storeRecord(record localstore.Mutation) error {
 	r.lock.Acquire(1, sched.Forever)
 	defer r.lock.Release(1)
-	if r.isLayoutReplaced {
-		return ErrLayoutReplaced
-	}
 	r.copies[string(record.Key)] = record.Value
 	return r.store.Commit(backend.ClassControl, []localstore.Mutation{record})
-}
-
-// replaceLayoutRecord stores layout and removes the records of all replica sets, in one commit. Every later storeRecord fails.
-func (r *recordStore) replaceLayoutRecord(layout localstore.Mutation) error {
-	r.lock.Acquire(1, sched.Forever)
-	defer r.lock.Release(1)
-	mutations := []localstore.Mutation{layout}
-	for _, key := range slices.Sorted(maps.Keys(r.copies)) {
-		if strings.HasPrefix(key, setPrefix) {
-			mutations = append(mutations, localstore.Mutation{Key: []byte(key), Remove: true})
-		}
-	}
-	r.isLayoutReplaced = true
-	return r.store.Commit(backend.ClassControl, mutations)
 }
 
 func (r *recordStore) listKeys() []string {
@@ -74,9 +54,7 @@ func (r *recordStore) scrubRecords() {
 		if _, err := readVerifiedRecord(key, r.store.ReadUncached); err != nil {
 			r.logger.Warn("a record of the backend server is unreadable; rewriting it", "key", key[len(recordPrefix):], "error", err)
 			r.lock.Acquire(1, sched.Forever)
-			if !r.isLayoutReplaced {
-				_ = r.store.Commit(backend.ClassControl, []localstore.Mutation{{Key: []byte(key), Value: r.copies[key]}}) // Commit reports the error.
-			}
+			_ = r.store.Commit(backend.ClassControl, []localstore.Mutation{{Key: []byte(key), Value: r.copies[key]}}) // Commit reports the error.
 			r.lock.Release(1)
 		}
 	}

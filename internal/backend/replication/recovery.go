@@ -78,9 +78,6 @@ func (r *replicaSet) chooseBoot(membership *backendrpc.Membership) error {
 	if current := s.view.Load(); len(current.setGroups[r.members]) == 0 && current.isRefilling() {
 		return errAwaitingPeers
 	}
-	if err := s.markDiskUsed(); err != nil {
-		return err
-	}
 	isBehind := r.isBehindOwnBoot()
 	if err := r.endBoot(s.getCommitCounts()); err != nil {
 		return err

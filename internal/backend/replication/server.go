@@ -74,8 +74,6 @@ type Server struct {
 	agreeingServers sync.Map
 	// isFounder means that the disk is older than the first layout, and so lacks no write of that layout's replica sets.
 	isFounder atomic.Bool
-	// diskState orders the first use of the disk and the replacement of its layout.
-	diskState atomic.Uint32
 	// startCommitCounts is what the disk had when this process started.
 	startCommitCounts backendrpc.CommitCounts
 	// witnessed is nil until a call of listWitnessed has succeeded.

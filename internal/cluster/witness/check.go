@@ -50,7 +50,7 @@ func (c *Check) AdoptObservations(acceptsLoss bool) (isLossAccepted bool, err er
 	}
 	replies := c.adoptRecords(current)
 	if !acceptsLoss {
-		return false, cmp.Or(c.readMapAgain(current), replies.checkWitnessQuorum(), c.checkNoPendingRestore(&replies))
+		return false, cmp.Or(c.readMapAgain(current), replies.checkWitnessQuorum())
 	}
 	if err := c.checkLayoutForLoss(); err != nil {
 		return false, err
@@ -73,7 +73,7 @@ func (c *Check) CheckFirstMap(current *clustermap.Map) error {
 	if err == nil && !replies.hasMetadataServer {
 		err = errNoMetadataServer
 	}
-	if err = cmp.Or(err, replies.checkWitnessQuorum(), c.checkNoPendingRestore(&replies)); err != nil {
+	if err = cmp.Or(err, replies.checkWitnessQuorum()); err != nil {
 		c.Client.ForgetObservations() // The next attempt may find other disks.
 	}
 	return err
@@ -131,9 +131,6 @@ func (c *Check) collectRecords(current *clustermap.Map, own ...backendrpc.Observ
 	for index, record := range c.getRecords(peers) {
 		if record == nil {
 			continue
-		}
-		if name := peers[index].Name; !hasAnswered[name] && slices.ContainsFunc(lists.active, func(witness rpc.Peer) bool { return witness.Name == name }) {
-			c.countDisk(&replies, current, name, record)
 		}
 		hasAnswered[peers[index].Name] = true
 		if record.isCompatibleWith(current) && len(record.Observations) > 0 {

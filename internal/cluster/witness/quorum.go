@@ -23,8 +23,6 @@ type replySummary struct {
 	hasMetadataServer bool
 	// hasUnconfirmedBoots means that the map was read from boots that none of those servers has used, so their answers confirm nothing.
 	hasUnconfirmedBoots bool
-	// restoredDiskCount witnesses have disks that precede their last registration in the map, or are of another history. currentDiskCount are neither.
-	restoredDiskCount, currentDiskCount int
 	// isMapSwitching means that a backend server has read the map from its own replica. No metadata server can read it then.
 	isMapSwitching  bool
 	witnessCount    int
