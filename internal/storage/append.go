@@ -29,7 +29,7 @@ type recordWriter struct {
 	health  *diskHealth
 	files   *fileCache
 	table   *replicaTable
-	slots   *slotTable
+	permits *permitTable
 	// table.mutex guards the remaining fields.
 	queuedAppendBytes int64
 	// reply is shared by all appends with the same answer, and is never modified.
@@ -199,14 +199,15 @@ func (w *recordWriter) finishWrites(v *volume, writes []write, err error) {
 	if v.sealed && v.pendingAppendCount == 0 {
 		w.table.volumeChanged.Broadcast()
 	}
-	if current := (storagerpc.AppendReply{MapVersion: w.table.getMapVersion(), HasSlotWaiters: w.slots.appends.hasWaiters()}); w.reply == nil || *w.reply != current {
+	current := storagerpc.AppendReply{MapVersion: w.table.getMapVersion(), HasPermitWaiters: w.permits.appends.hasWaiters()}
+	if w.reply == nil || *w.reply != current {
 		w.reply = new(current)
 	}
 	reply := w.reply
 	w.table.mutex.Unlock()
 	for _, finished := range writes {
 		if err == nil && finished.isAppend() {
-			w.slots.recordDiskTransfer(&w.slots.appends, len(finished.records))
+			w.permits.recordDiskTransfer(&w.permits.appends, len(finished.records))
 		}
 		finished.finish(reply, err)
 	}

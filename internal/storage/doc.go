@@ -37,7 +37,7 @@
 //
 // # The path of a read
 //
-// recordReader.handleRead admits the request and starts a task. The task takes one of MaxConcurrentReads slots,
+// recordReader.handleRead admits the request and starts a task. The task takes a unit of MaxConcurrentReads,
 // reads the records into the buffer that the reply will carry, and verifies them. It never waits in a writeQueue:
 // a record is written once, and its address is known to readers only after that. An invalid or
 // unreadable record that the replica should hold is marked as damaged, which starts its repair.

@@ -15,12 +15,12 @@ import (
 
 // recordReader reads and verifies records, with one task of the event loop for each request.
 type recordReader struct {
-	runtime   sched.Runtime
-	options   *Options
-	files     *fileCache
-	table     *replicaTable
-	readSlots *sched.Semaphore
-	slots     *slotTable
+	runtime     sched.Runtime
+	options     *Options
+	files       *fileCache
+	table       *replicaTable
+	concurrency *sched.Semaphore
+	permits     *permitTable
 	// table.mutex guards queuedReadBytes.
 	queuedReadBytes int64
 }
@@ -33,9 +33,9 @@ func (r *recordReader) handleRead(request *storagerpc.ReadRequest, respond func(
 	}
 	r.runtime.GoOnLoop(func() {
 		records, err := r.serveRead(v, request)
-		reply := &storagerpc.ReadReply{Attachment: rpc.Attachment{Data: records}, Unreadable: err != nil, HasSlotWaiters: r.slots.reads.hasWaiters()}
+		reply := &storagerpc.ReadReply{Attachment: rpc.Attachment{Data: records}, Unreadable: err != nil, HasPermitWaiters: r.permits.reads.hasWaiters()}
 		if err == nil {
-			r.slots.recordDiskTransfer(&r.slots.reads, len(records.GetBytes()))
+			r.permits.recordDiskTransfer(&r.permits.reads, len(records.GetBytes()))
 		}
 		if request.Unverified && records != nil {
 			err = nil
@@ -72,8 +72,8 @@ func (r *recordReader) admitRead(request *storagerpc.ReadRequest) (*volume, erro
 }
 
 func (r *recordReader) serveRead(v *volume, request *storagerpc.ReadRequest) (*buffer.Buffer, error) {
-	r.readSlots.Acquire(1, sched.Forever)
-	defer r.readSlots.Release(1)
+	r.concurrency.Acquire(1, sched.Forever)
+	defer r.concurrency.Release(1)
 	if request.HasExpired(r.runtime.Now()) {
 		return nil, rpc.ErrTimeout
 	}

@@ -172,7 +172,7 @@ func TestReplicasAreDeletedOnlyByNewerMap(t *testing.T) {
 		c.Servers[1].Process.Crash()
 		c.RemoveVolume(volume)
 		c.StartServer(c.Servers[1])
-		c.Sleep(storagerpc.HoldDuration)
+		c.Sleep(storagerpc.ReadLeaseDuration)
 		requireHolders(false, false, false, false)
 	})
 }

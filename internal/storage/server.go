@@ -42,10 +42,11 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 	table := &replicaTable{
 		runtime: runtime, logger: logger, watcher: dependencies.Watcher, name: dependencies.Name, bootID: dependencies.BootID, maintenanceWake: runtime.NewSignal(),
 	}
-	slots := newSlotTable(runtime)
-	writer := &recordWriter{slots: slots, runtime: runtime, logger: logger, options: &options, health: health, files: files, table: table}
+	permits := newPermitTable(runtime)
+	writer := &recordWriter{permits: permits, runtime: runtime, logger: logger, options: &options, health: health, files: files, table: table}
 	reader := &recordReader{
-		slots: slots, runtime: runtime, options: &options, files: files, table: table, readSlots: sched.NewSemaphore(runtime, int64(options.MaxConcurrentReads)),
+		permits: permits, runtime: runtime, options: &options, files: files, table: table,
+		concurrency: sched.NewSemaphore(runtime, int64(options.MaxConcurrentReads)),
 	}
 	loader := &replicaLoader{ctx: ctx, runtime: runtime, logger: logger, disk: disk, files: files, table: table, reader: reader}
 	tasks := &taskRunner{ctx: ctx, runtime: runtime, logger: logger, table: table}
@@ -68,10 +69,10 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 
 	storagerpc.Append.HandleInline(endpoint, writer.handleAppend)
 	storagerpc.Read.HandleInline(endpoint, reader.handleRead)
-	storagerpc.AcquireSlot.HandleInline(endpoint, slots.handleAcquire)
-	storagerpc.ReleaseSlot.HandleInline(endpoint, slots.handleRelease)
+	storagerpc.AcquirePermit.HandleInline(endpoint, permits.handleAcquire)
+	storagerpc.ReleasePermit.HandleInline(endpoint, permits.handleRelease)
 	storagerpc.GetStatus.HandleInline(endpoint, s.handleGetStatus)
-	storagerpc.Hold.HandleInline(endpoint, table.handleHold)
+	storagerpc.RenewReadLeases.HandleInline(endpoint, table.handleRenewReadLeases)
 	storagerpc.ProbeDisk.Handle(endpoint, prober.handleProbeDisk)
 	storagerpc.ListVolumes.Handle(endpoint, func(*rpc.Empty) (*storagerpc.VolumeList, error) {
 		ids, err := dependencies.Disk.ListVolumes()
@@ -128,9 +129,9 @@ func (s *Server) listStoredVolumes() (err error) {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
 	for _, id := range ids {
-		// The previous process may have had a hold, which its gateway renews only after a while.
+		// The previous process may have had a read lease, which its gateway renews only after a while.
 		v := s.table.addVolume(id)
-		v.loadState, v.heldUntil = catalogUnread, s.runtime.Now()+storagerpc.HoldDuration
+		v.loadState, v.leaseExpiry = catalogUnread, s.runtime.Now()+storagerpc.ReadLeaseDuration
 	}
 	s.table.hasListedVolumes = true
 	return nil

@@ -26,7 +26,7 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 	for _, v := range s.table.volumes {
 		status.UsedBytes += v.usedBytes
 		status.ScrubAge = max(status.ScrubAge, now-v.verifiedAt)
-		if v.listed || s.table.isFormerServer(v.entry) || v.entry == nil && !v.removed && s.table.isHeld(v) {
+		if v.listed || s.table.isFormerServer(v.entry) || v.entry == nil && !v.removed && s.table.hasReadLease(v) {
 			status.ListedVolumeCount++
 		}
 		if s.table.awaitsHandover(v) {

@@ -106,7 +106,7 @@ func (t *replicaTable) updateVolumes(next *clustermap.Map) {
 	if t.clusterMap != nil {
 		firstNewVolumeID = max(firstNewVolumeID, t.clusterMap.NextVolumeID)
 	}
-	t.awaitMissedHolds(next, now)
+	t.awaitMissedRenewals(next, now)
 	for _, v := range t.volumes {
 		if v.isOpenInMap() {
 			v.openAt = now
@@ -133,7 +133,7 @@ func (t *replicaTable) updateVolumes(next *clustermap.Map) {
 func (t *replicaTable) isObsolete(v *volume) bool {
 	if v.entry == nil {
 		// An ID that the map has not allocated yet belongs to a newer map.
-		return t.clusterMap != nil && v.id < t.clusterMap.NextVolumeID && !t.isHeld(v)
+		return t.clusterMap != nil && v.id < t.clusterMap.NextVolumeID && !t.hasReadLease(v)
 	}
 	return t.isMoved(v) && v.handedOverAt == v.entry.ChangedAt
 }

@@ -43,9 +43,9 @@ type volume struct {
 	verifiedAt time.Duration
 	// incompleteFor is how long the replica has been listed, and damaged or not caught up, as of the last round of maintenance.
 	incompleteFor time.Duration
-	// heldUntil delays the deletion of a volume that the map has dropped, for downloads in progress.
-	heldUntil time.Duration
-	// holders has the time of the last hold of each gateway that has not released it.
+	// leaseExpiry delays the deletion of a volume that the map has dropped, for downloads in progress.
+	leaseExpiry time.Duration
+	// holders has the time of the last renewal of each gateway that has not released its read lease.
 	holders map[string]time.Duration
 	// removed is set once deletion has begun. No disk operation starts afterwards.
 	removed bool

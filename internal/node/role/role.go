@@ -233,7 +233,7 @@ type Gateway struct {
 // StartGateway starts a gateway, which runs until ctx is canceled.
 func StartGateway(ctx context.Context, environment Environment, options Options) *Gateway {
 	started := &Gateway{Follower: startRelayingFollower(ctx, environment, options)}
-	options.Extent.HolderName = environment.Node.Name
+	options.Extent.LeaseHolderName = environment.Node.Name
 	started.Data = extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger)
 	started.Store = gateway.New(gateway.Dependencies{
 		Endpoint: environment.Endpoint, Watcher: started.Watcher, Data: started.Data, Buckets: started.ControllerClient,

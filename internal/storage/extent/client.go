@@ -65,7 +65,7 @@ func NewClient(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Wa
 		memory: newMemoryBudgets(runtime, options.MemoryBytes), cache: newBodyCache(options.CacheBytes),
 	}
 	c.appender = &appender{
-		ctx: ctx, endpoint: endpoint, runtime: runtime, watcher: watcher, options: &c.options, logger: logger, slots: slotClient{endpoint: endpoint},
+		ctx: ctx, endpoint: endpoint, runtime: runtime, watcher: watcher, options: &c.options, logger: logger, permits: permitClient{endpoint: endpoint},
 		placer: placer{runtime: runtime, watcher: watcher, peers: c.peers, maxPieceBytes: options.MaxPieceBytes},
 	}
 	c.streams = &streamWriter{
@@ -73,8 +73,8 @@ func NewClient(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Wa
 		staging: stagingArea{runtime: runtime, arrivingMemory: c.memory.arriving, slowMemory: c.memory.slow, timeout: options.OperationTimeout},
 	}
 	c.reader = &replicaReader{
-		endpoint: endpoint, runtime: runtime, watcher: watcher, options: &c.options, peers: c.peers, slots: slotClient{endpoint: endpoint, isRead: true},
-		holds: holdTable{endpoint: endpoint, watcher: watcher, holder: options.HolderName, volumes: map[clustermap.VolumeID]*heldVolume{}},
+		endpoint: endpoint, runtime: runtime, watcher: watcher, options: &c.options, peers: c.peers, permits: permitClient{endpoint: endpoint, isRead: true},
+		leases: readLeaseTable{endpoint: endpoint, watcher: watcher, holder: options.LeaseHolderName, volumes: map[clustermap.VolumeID]*leasedVolume{}},
 	}
 	c.writePool.New = func() any { return &batchedWrite{wake: runtime.NewSignal()} }
 	for class := range c.batchers {

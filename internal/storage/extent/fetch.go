@@ -19,7 +19,7 @@ import (
 	"tenure/internal/storage/storagerpc"
 )
 
-// errOneReplicaDeleted is the ErrGone of a held volume whose other replica has failed with an error that may be temporary.
+// errOneReplicaDeleted is the ErrGone of a leased volume whose other replica has failed with an error that may be temporary.
 var errOneReplicaDeleted = fmt.Errorf("%w, and one of its replicas is deleted", ErrGone)
 
 // fetch reads one run of records from any replica. The caller that waits for it also sends its hedge.
@@ -43,8 +43,8 @@ type fetch struct {
 	pendingCount int
 	errs         []error
 	records      *buffer.Buffer
-	// slotWaits is how long each call has waited for its slot.
-	slotWaits [clustermap.MaxReplicaCount]time.Duration
+	// permitWaits is how long each call has waited for its permit.
+	permitWaits [clustermap.MaxReplicaCount]time.Duration
 	// permit, if set, is held until the first reply.
 	permit *flow.Permit
 }
@@ -56,8 +56,8 @@ type replicaReader struct {
 	watcher   clustermap.Watcher
 	options   *Options
 	peers     *peerTable
-	holds     holdTable
-	slots     slotClient
+	leases    readLeaseTable
+	permits   permitClient
 	fetchPool sync.Pool // Of *fetch.
 	// outageUntil is OperationTimeout after a fetch last found its preferred replica unreachable.
 	outageUntil atomic.Int64
@@ -73,8 +73,8 @@ func (r *replicaReader) findReplicas(id clustermap.VolumeID, refresh bool) (repl
 	if current != nil && id < current.NextVolumeID {
 		if volume := current.FindVolume(id); volume != nil && !refresh {
 			return findServers(current, volume), nil
-		} else if held, found := r.holds.findReplicas(id); found && volume == nil {
-			return held, nil
+		} else if leased, found := r.leases.findReplicas(id); found && volume == nil {
+			return leased, nil
 		}
 	}
 	if refresh || current == nil || current.FindVolume(id) == nil {
@@ -87,8 +87,8 @@ func (r *replicaReader) findReplicas(id clustermap.VolumeID, refresh bool) (repl
 	}
 	volume := current.FindVolume(id)
 	if volume == nil {
-		if held, found := r.holds.findReplicas(id); found {
-			return held, nil
+		if leased, found := r.leases.findReplicas(id); found {
+			return leased, nil
 		}
 		return replicas, fmt.Errorf("%w: volume=%d map_version=%d", ErrGone, id, current.Version)
 	}
@@ -164,14 +164,14 @@ func (f *fetch) sendRead(now time.Duration) {
 		return
 	}
 	f.mutex.Lock()
-	f.sentCount, f.pendingCount, f.sentAt[index], f.slotWaits[index] = index+1, f.pendingCount+1, now, 0
+	f.sentCount, f.pendingCount, f.sentAt[index], f.permitWaits[index] = index+1, f.pendingCount+1, now, 0
 	f.mutex.Unlock()
 	if f.reader.readCount.Add(1); index > 0 {
 		f.reader.retryCount.Add(1)
 	}
 	timeout := min(f.reader.latencies[f.getLane()].getCallTimeout(f.reader.options), max(f.deadline-now, minStallDuration))
-	if f.reader.slots.isRequired(f.servers[index], f.request.RecordCount, now) {
-		f.sendReadInSlot(index, timeout)
+	if f.reader.permits.isRequired(f.servers[index], f.request.RecordCount, now) {
+		f.sendReadWithPermit(index, timeout)
 	} else {
 		f.callServer(index, timeout, f.receivers[index])
 	}
@@ -181,7 +181,7 @@ func (f *fetch) sendRead(now time.Duration) {
 func (f *fetch) callServer(index int, timeout time.Duration, done func(*storagerpc.ReadReply, error)) {
 	method := storagerpc.Read.WithLane(f.getLane())
 	if isLargeTransfer(f.request.RecordCount) && f.permit != nil {
-		reportProgress := f.reader.slots.newProgressReporter(f.servers[index], f.permit)
+		reportProgress := f.reader.permits.newProgressReporter(f.servers[index], f.permit)
 		method = method.WithProgress(func() {
 			if f.needsRecords() { // Otherwise the other replica has answered sooner, and so is not saturated.
 				reportProgress()
@@ -197,17 +197,17 @@ func (f *fetch) needsRecords() bool {
 	return f.records == nil
 }
 
-// sendReadInSlot calls the server with index once that has granted a slot, unless the other has answered by then.
-func (f *fetch) sendReadInSlot(index int, timeout time.Duration) {
+// sendReadWithPermit calls the server with index once that has granted a permit, unless the other has answered by then.
+func (f *fetch) sendReadWithPermit(index int, timeout time.Duration) {
 	f.mutex.Lock()
-	waiter := slotWaiter{recordCount: f.request.RecordCount, permit: f.permit, timeout: max(timeout, f.reader.options.OperationTimeout/2)}
+	waiter := permitWaiter{recordCount: f.request.RecordCount, permit: f.permit, timeout: max(timeout, f.reader.options.OperationTimeout/2)}
 	f.mutex.Unlock()
 	waiter.keepWaiting = func(bool) bool { return f.needsRecords() }
 	waiter.done = func(release func(error), err error) {
 		f.mutex.Lock()
 		isNeeded := f.records == nil
-		if f.slotWaits[index] = f.reader.runtime.Now() - f.sentAt[index]; f.permit != nil {
-			f.permit.QueueTime = f.slotWaits[index]
+		if f.permitWaits[index] = f.reader.runtime.Now() - f.sentAt[index]; f.permit != nil {
+			f.permit.QueueTime = f.permitWaits[index]
 		}
 		f.mutex.Unlock()
 		if err == nil && isNeeded {
@@ -223,11 +223,11 @@ func (f *fetch) sendReadInSlot(index int, timeout time.Duration) {
 		}
 		f.receiveReply(index, nil, err)
 	}
-	f.reader.slots.acquireSlot(f.servers[index], waiter)
+	f.reader.permits.acquirePermit(f.servers[index], waiter)
 }
 
 func (f *fetch) receiveReply(index int, reply *storagerpc.ReadReply, err error) {
-	hasSlotWaiters := err == nil && reply.HasSlotWaiters
+	hasPermitWaiters := err == nil && reply.HasPermitWaiters
 	records, err := verifyReadReply(&f.request, reply, err)
 	now := f.reader.runtime.Now()
 	f.mutex.Lock()
@@ -236,9 +236,9 @@ func (f *fetch) receiveReply(index int, reply *storagerpc.ReadReply, err error) 
 	switch {
 	case f.records != nil: // The other replica has answered sooner, and so is not saturated.
 	case err == nil:
-		f.reader.slots.recordSuccess(f.servers[index], f.request.RecordCount, now-f.sentAt[index], f.slotWaits[index], hasSlotWaiters, now)
+		f.reader.permits.recordSuccess(f.servers[index], f.request.RecordCount, now-f.sentAt[index], f.permitWaits[index], hasPermitWaiters, now)
 	case errors.Is(err, rpc.ErrTimeout) && isLargeTransfer(f.request.RecordCount) && isSaturated(f.servers[index], now-f.sentAt[index]):
-		f.reader.slots.recordCongestion(f.servers[index], now)
+		f.reader.permits.recordCongestion(f.servers[index], now)
 	}
 	switch f.pendingCount--; {
 	case err != nil:
@@ -341,7 +341,8 @@ func (r *replicaReader) finishFetch(f *fetch, waitsForLastReplica bool) (*buffer
 			r.runtime.Sleep(time.Duration(min(retryCount, 4)) * retryInterval)
 		}
 		var err error
-		if f, err = r.startLimitedFetch(request, true, permit, startedAt+r.options.OperationTimeout); err != nil { // permit is no longer held, and only identifies the transfer.
+		// permit is no longer held, and only identifies the transfer.
+		if f, err = r.startLimitedFetch(request, true, permit, startedAt+r.options.OperationTimeout); err != nil {
 			return nil, err
 		}
 	}

@@ -18,8 +18,8 @@ type Options struct {
 	// MayUseHeadroom lets writes use the space that full servers keep for relocation. Only the
 	// collector sets it, since a cluster whose clients use it up cannot free space. See journal/space-collection.md.
 	MayUseHeadroom bool
-	// HolderName is the node name of a gateway, and otherwise empty. It lets the holds of downloads outlast a pause of the process.
-	HolderName string
+	// LeaseHolderName is the node name of a gateway, and otherwise empty. It lets the read leases of downloads outlast a pause of the process.
+	LeaseHolderName string
 }
 
 // GetDefaultOptions returns the options for production.

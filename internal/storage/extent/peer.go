@@ -50,7 +50,7 @@ type peer struct {
 	// slowUntil and failingUntil are values of Runtime.Now.
 	slowUntil, failingUntil atomic.Int64
 	overdueCount            atomic.Int32
-	// See slotClient.getExemption.
+	// See permitClient.getExemption.
 	appendExemptUntil, readExemptUntil atomic.Int64
 
 	// appender.mutex guards the remaining fields.

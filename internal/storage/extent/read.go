@@ -91,7 +91,7 @@ func (c *Client) OpenLimited(pieces []object.Piece, offset, length int64, limite
 	err := reader.loadSegment()
 	// A segment that was requested ahead may fail, and is then read again much later.
 	if loadedBytes := int64(len(reader.unread)); err == nil && loadedBytes < length {
-		reader.heldVolumes, err = c.reader.holdPieces(pieces, offset+loadedBytes, length-loadedBytes)
+		reader.leasedVolumes, err = c.reader.leasePieces(pieces, offset+loadedBytes, length-loadedBytes)
 	}
 	if err != nil {
 		_ = reader.Close()
@@ -150,7 +150,7 @@ type streamReader struct {
 	offset           int64
 	unrequestedBytes int64
 	pending          []pendingSegment
-	heldVolumes      []clustermap.VolumeID
+	leasedVolumes    []clustermap.VolumeID
 
 	current            *buffer.Buffer
 	currentMemoryBytes int64
@@ -278,7 +278,7 @@ func (r *streamReader) Close() error {
 	for _, abandoned := range r.pending {
 		r.client.memory.readAhead.releaseMemory(getAccessKey(r.limiter), abandoned.memoryBytes)
 	}
-	r.client.reader.holds.releaseVolumes(r.heldVolumes)
-	r.pending, r.heldVolumes, r.err = nil, nil, fs.ErrClosed
+	r.client.reader.leases.releaseVolumes(r.leasedVolumes)
+	r.pending, r.leasedVolumes, r.err = nil, nil, fs.ErrClosed
 	return nil
 }

@@ -18,7 +18,7 @@ import (
 type chunkWrite struct {
 	piece object.Piece
 	done  sched.Signal
-	// mayBeRefused is set for a first chunk that waits for slots. No other follows it until it is stored.
+	// mayBeRefused is set for a first chunk that waits for permits. No other follows it until it is stored.
 	mayBeRefused bool
 }
 
@@ -145,7 +145,7 @@ func (w *streamWriter) startChunk(source *chunkSource, class clustermap.VolumeCl
 	started := &upload{class: class, records: records, reservation: reserved, permit: permit, isFirst: isFirst}
 	started.done = func(address record.Address, err error) {
 		if w.window.Release(capacity); permit != nil {
-			permit.QueueTime = started.slotWait
+			permit.QueueTime = started.permitWait
 		}
 		if permit.FinishStep(err); err != nil {
 			reserved.recordFailure(err)
@@ -154,7 +154,7 @@ func (w *streamWriter) startChunk(source *chunkSource, class clustermap.VolumeCl
 		chunk.done.Notify()
 	}
 	w.appender.startUpload(started, length)
-	chunk.mayBeRefused = isFirst && permit != nil && started.hasRequestedSlot.Load()
+	chunk.mayBeRefused = isFirst && permit != nil && started.hasRequestedPermit.Load()
 	return chunk, nil
 }
 

@@ -27,7 +27,8 @@ const (
 	monitorLinger = time.Second
 	// maxOutageWait is how long a write may have waited behind one that timed out, and still get an OperationTimeout of its own.
 	maxOutageWait = 2 * time.Second
-	// maxQueuedAttemptCount is the number of attempts whose wait for slots extends OperationTimeout. One server's queue may advance while its partner fails every attempt.
+	// maxQueuedAttemptCount is the number of attempts whose wait for permits extends OperationTimeout.
+	// One server's queue may advance while its partner fails every attempt.
 	maxQueuedAttemptCount = 2
 )
 
@@ -44,15 +45,15 @@ type upload struct {
 	// permit is a chunk's step of its transfer, or nil. isFirst is set for a body's first chunk.
 	permit  *flow.Permit
 	isFirst bool
-	// hasRequestedSlot needs no mutex.
-	hasRequestedSlot atomic.Bool
+	// hasRequestedPermit needs no mutex.
+	hasRequestedPermit atomic.Bool
 	// hasAdvanced is set once an attempt has spent time on a slow link. A refusal of its repeat would waste that.
 	hasAdvanced atomic.Bool
 	// done is called once, without appender.mutex. It must not block.
 	done func(record.Address, error)
 
 	startedAt time.Duration
-	// queuedAt is when a server last reported progress in the queue in which the upload waits for a slot, or 0. Time on a slow link is added.
+	// queuedAt is when a server last reported progress in the queue in which the upload waits for a permit, or 0. Time on a slow link is added.
 	queuedAt     time.Duration
 	attemptedAt  time.Duration
 	attemptCount int
@@ -61,8 +62,8 @@ type upload struct {
 	lastTarget *target
 	lastErr    error
 	finished   bool
-	// slotWait is how long the successful attempt has waited for its slots.
-	slotWait time.Duration
+	// permitWait is how long the successful attempt has waited for its permits.
+	permitWait time.Duration
 	// transitTime is the sum of the durations that addTransitTime has added to queuedAt.
 	transitTime time.Duration
 }
@@ -84,9 +85,9 @@ type attempt struct {
 	address record.Address
 	sentAt  time.Duration
 	pending [clustermap.MaxReplicaCount]bool
-	// grantedAt is when each server granted its slot: sched.Forever until then, and 0 if none is needed.
+	// grantedAt is when each server granted its permit: sched.Forever until then, and 0 if none is needed.
 	grantedAt [clustermap.MaxReplicaCount]time.Duration
-	// queuedAt is when each server last answered the request for its slot, or 0.
+	// queuedAt is when each server last answered the request for its permit, or 0.
 	queuedAt  [clustermap.MaxReplicaCount]time.Duration
 	latencies [clustermap.MaxReplicaCount]time.Duration
 	// advancedAt is when the append to each server last advanced on a slow link, or 0.
@@ -133,7 +134,7 @@ type appender struct {
 	logger   *slog.Logger
 	// latency is that of batches, and chunkLatency that of the chunks of large bodies.
 	latency, chunkLatency meanLatency
-	slots                 slotClient
+	permits               permitClient
 	// timedOutAt is the time at which an upload last timed out, or 0 if one has succeeded since.
 	timedOutAt atomic.Int64
 
@@ -207,12 +208,12 @@ func (a *appender) prepareAttempt(u *upload, worst rank, now time.Duration) (sen
 		// A chunk that has timed out would still take its bandwidth, so a late reply counts.
 		started.resendDelay, timeout = max(timeout, a.options.OperationTimeout/2), a.options.OperationTimeout
 	}
-	var needsSlot [clustermap.MaxReplicaCount]bool
+	var needsPermit [clustermap.MaxReplicaCount]bool
 	for index, server := range started.servers {
 		started.pending[index] = true
-		if needsSlot[index] = u.isLargeChunk() && a.slots.isRequired(server, u.recordCount, now); needsSlot[index] {
+		if needsPermit[index] = u.isLargeChunk() && a.permits.isRequired(server, u.recordCount, now); needsPermit[index] {
 			started.grantedAt[index] = sched.Forever
-			u.hasRequestedSlot.Store(true)
+			u.hasRequestedPermit.Store(true)
 		}
 	}
 	records.Retain()
@@ -223,8 +224,8 @@ func (a *appender) prepareAttempt(u *upload, worst rank, now time.Duration) (sen
 		record.PutChecksums(records.Bytes, address)
 		request := &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: records}, Address: address, MapVersion: mapVersion, MayUseHeadroom: a.options.MayUseHeadroom}
 		for index := range started.servers {
-			if needsSlot[index] {
-				a.sendAppendInSlot(u, started, index, request, timeout)
+			if needsPermit[index] {
+				a.sendAppendWithPermit(u, started, index, request, timeout)
 			} else {
 				a.sendAppend(u, started, index, request, timeout, nil)
 			}
@@ -233,11 +234,11 @@ func (a *appender) prepareAttempt(u *upload, worst rank, now time.Duration) (sen
 	}
 }
 
-// sendAppend calls the server of started with index. releaseSlot may be nil.
-func (a *appender) sendAppend(u *upload, started *attempt, index int, request *storagerpc.AppendRequest, timeout time.Duration, releaseSlot func(error)) {
+// sendAppend calls the server of started with index. releasePermit may be nil.
+func (a *appender) sendAppend(u *upload, started *attempt, index int, request *storagerpc.AppendRequest, timeout time.Duration, releasePermit func(error)) {
 	method := storagerpc.Append.WithLane(selectLane(u.recordCount))
 	if u.permit != nil {
-		reportProgress := a.slots.newProgressReporter(started.servers[index], u.permit)
+		reportProgress := a.permits.newProgressReporter(started.servers[index], u.permit)
 		method = method.WithProgress(func() {
 			if a.recordAdvance(u, started, index) {
 				reportProgress()
@@ -245,13 +246,13 @@ func (a *appender) sendAppend(u *upload, started *attempt, index int, request *s
 		})
 	}
 	method.Send(a.endpoint, started.servers[index].destination, timeout, request, func(reply *storagerpc.AppendReply, err error) {
-		if releaseSlot != nil {
-			releaseSlot(err)
+		if releasePermit != nil {
+			releasePermit(err)
 		}
 		if err == nil && reply.MapVersion > request.MapVersion && reply.MapVersion > a.watcher.GetMap().Version {
 			a.watcher.RequestRefresh()
 		}
-		a.handleAppendReply(u, started, index, err == nil && reply.HasSlotWaiters, err)
+		a.handleAppendReply(u, started, index, err == nil && reply.HasPermitWaiters, err)
 	})
 }
 
@@ -270,10 +271,10 @@ func (a *appender) recordAdvance(u *upload, advanced *attempt, index int) bool {
 	return !advanced.failed && !u.finished
 }
 
-// sendAppendInSlot is sendAppend once the server has granted a slot. It sends nothing if u has finished by then.
-func (a *appender) sendAppendInSlot(u *upload, started *attempt, index int, request *storagerpc.AppendRequest, timeout time.Duration) {
+// sendAppendWithPermit is sendAppend once the server has granted a permit. It sends nothing if u has finished by then.
+func (a *appender) sendAppendWithPermit(u *upload, started *attempt, index int, request *storagerpc.AppendRequest, timeout time.Duration) {
 	request.Data.Retain()
-	waiter := slotWaiter{recordCount: u.recordCount, permit: u.permit, isFirst: u.isFirst && !u.hasAdvanced.Load(), timeout: timeout}
+	waiter := permitWaiter{recordCount: u.recordCount, permit: u.permit, isFirst: u.isFirst && !u.hasAdvanced.Load(), timeout: timeout}
 	waiter.keepWaiting = func(isInTransit bool) bool {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -303,7 +304,7 @@ func (a *appender) sendAppendInSlot(u *upload, started *attempt, index int, requ
 		}
 		a.handleAppendReply(u, started, index, false, err)
 	}
-	a.slots.acquireSlot(started.servers[index], waiter)
+	a.permits.acquirePermit(started.servers[index], waiter)
 }
 
 // copyPayloads releases source.
@@ -316,14 +317,14 @@ func copyPayloads(source *buffer.Buffer) *buffer.Buffer {
 	return copied
 }
 
-func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, hasSlotWaiters bool, err error) {
+func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, hasPermitWaiters bool, err error) {
 	var next func()
 	a.mutex.Lock()
 	now, server := a.runtime.Now(), answered.servers[index]
 	answered.pending[index], answered.latencies[index] = false, now-answered.sentAt
 	if err == nil {
 		if !u.finished { // Otherwise other servers have stored the records sooner, and so are not saturated.
-			a.slots.recordSuccess(server, u.recordCount, answered.latencies[index], max(answered.grantedAt[index]-answered.sentAt, 0), hasSlotWaiters, now)
+			a.permits.recordSuccess(server, u.recordCount, answered.latencies[index], max(answered.grantedAt[index]-answered.sentAt, 0), hasPermitWaiters, now)
 		}
 		if server.acknowledgedAt, server.lastLatency = now, answered.latencies[index]; u.reservation == nil {
 			server.batchLatency, server.batchTime = answered.latencies[index], now
@@ -341,7 +342,7 @@ func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, ha
 	if err != nil {
 		a.recordAppendError(answered.target, server, err, now)
 		answered.failed, u.lastErr = true, err
-		if errors.Is(err, storagerpc.ErrSlotRefused) && u.latest == answered && !u.finished {
+		if errors.Is(err, storagerpc.ErrPermitRefused) && u.latest == answered && !u.finished {
 			next = a.finishUpload(u, record.Address{}, flow.ErrRefused)
 		} else if u.latest == answered && !u.finished {
 			u.latest = nil
@@ -350,7 +351,7 @@ func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, ha
 	} else if !answered.failed && !answered.hasPendingCall() {
 		a.recordLatencies(u, answered, now)
 		if !u.finished { // P1: all servers have synced the records.
-			u.slotWait = max(answered.sentAt, slices.Max(answered.grantedAt[:])) - answered.sentAt
+			u.permitWait = max(answered.sentAt, slices.Max(answered.grantedAt[:])) - answered.sentAt
 			next = a.finishUpload(u, answered.address, nil)
 		}
 	}
@@ -391,7 +392,7 @@ func (a *appender) recordAppendError(refused *target, server *peer, err error, n
 		refused.refusedUntil = now + avoidanceDuration
 	case errors.Is(err, storagerpc.ErrDiskFull):
 		server.fullUntil = now + avoidanceDuration
-	case errors.Is(err, rpc.ErrOverloaded), errors.Is(err, storagerpc.ErrSlotRefused):
+	case errors.Is(err, rpc.ErrOverloaded), errors.Is(err, storagerpc.ErrPermitRefused):
 		server.markSlow(now)
 	default:
 		a.logger.Debug("avoiding a storage server", "server", server.destination.String(), "error", err)
@@ -489,7 +490,7 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 		}
 		busyAt := max(slow.sentAt, slow.grantedAt[index])
 		if u.isLargeChunk() && isSaturated(server, now-busyAt) {
-			a.slots.recordCongestion(server, now)
+			a.permits.recordCongestion(server, now)
 		}
 		// A repeat would share the slow link, unless the partner shows that other links are fast.
 		fastPartner := slow.findFastServer()
@@ -497,9 +498,9 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 		if slow.isAdvancing(index, now, a.options.OperationTimeout/2) && !hasFastPartner {
 			continue
 		}
-		// A server that acknowledges other appends is only busy. So is one that has yet to grant a slot, since it
+		// A server that acknowledges other appends is only busy. So is one that has yet to grant a permit, since it
 		// fails that call in a stall, unless its partner shows that other servers have no such queue.
-		if busyAt == sched.Forever && hasFastPartner && !a.slots.isRequired(fastPartner, u.recordCount, now) {
+		if busyAt == sched.Forever && hasFastPartner && !a.permits.isRequired(fastPartner, u.recordCount, now) {
 			busyAt = slow.sentAt
 		}
 		isStalled = isStalled || !server.health.IsReachable() || now-max(busyAt, server.acknowledgedAt) >= a.getStallDuration(u)

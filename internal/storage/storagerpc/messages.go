@@ -19,12 +19,12 @@ import (
 // MaxRecordCount limits the records of one append or read.
 const MaxRecordCount = 2048
 
-// HoldDuration is how long one Hold call delays a deletion.
-const HoldDuration = 10 * time.Second
+// ReadLeaseDuration is how long one RenewReadLeases call delays a deletion.
+const ReadLeaseDuration = 10 * time.Second
 
-// MaxHoldDuration replaces HoldDuration for a Holder that neither renews nor releases its hold, while the server has space.
+// MaxReadLeaseDuration replaces ReadLeaseDuration for a Holder that neither renews nor releases its lease, while the server has space.
 // The server cannot tell a paused gateway from a dead one. Few clients wait longer for a stalled download.
-const MaxHoldDuration = 5 * time.Minute
+const MaxReadLeaseDuration = 5 * time.Minute
 
 // The methods. Each is idempotent.
 var (
@@ -32,17 +32,17 @@ var (
 	Append = rpc.NewMethod[AppendRequest, AppendReply]("storage.append", rpc.LaneData)
 	// Read returns consecutive records.
 	Read = rpc.NewMethod[ReadRequest, ReadReply]("storage.read", rpc.LaneData)
-	// AcquireSlot replies once the server has bandwidth for one large append or read. ReleaseSlot ends that.
-	// After ErrSlotQueued, a call with the same ID keeps the position in the queue.
+	// AcquirePermit replies once the server has bandwidth for one large append or read. ReleasePermit ends that.
+	// After ErrPermitQueued, a call with the same ID keeps the position in the queue.
 	// They only keep senders from saturating a slow server together, and no append or read needs them.
-	AcquireSlot = rpc.NewMethod[SlotRequest, rpc.Empty]("storage.acquire_slot", rpc.LaneInteractive)
-	ReleaseSlot = rpc.NewMethod[SlotRelease, rpc.Empty]("storage.release_slot", rpc.LaneInteractive)
+	AcquirePermit = rpc.NewMethod[PermitRequest, rpc.Empty]("storage.acquire_permit", rpc.LaneInteractive)
+	ReleasePermit = rpc.NewMethod[PermitRelease, rpc.Empty]("storage.release_permit", rpc.LaneInteractive)
 	// GetStatus reports space and volume states from memory.
 	GetStatus = rpc.NewMethod[StatusRequest, Status]("storage.get_status", rpc.LaneLiveness)
 	// ProbeDisk succeeds once a write that starts after the call has been synced and read back.
 	ProbeDisk = rpc.NewMethod[rpc.Empty, rpc.Empty]("storage.probe_disk", rpc.LaneInteractive)
-	// Hold keeps replicas readable for HoldDuration, even if a map drops their volumes.
-	Hold = rpc.NewMethod[HoldRequest, rpc.Empty]("storage.hold", rpc.LaneInteractive)
+	// RenewReadLeases keeps replicas readable for ReadLeaseDuration, even if a map drops their volumes.
+	RenewReadLeases = rpc.NewMethod[ReadLeaseRequest, rpc.Empty]("storage.renew_read_leases", rpc.LaneInteractive)
 	// Seal makes a replica refuse appends permanently, and returns its contents.
 	Seal = rpc.NewMethod[SealRequest, SealReply]("storage.seal", rpc.LaneBackground)
 	// Restore adds the valid ones of the records to a sealed replica, and replies after they are synced.
@@ -62,8 +62,8 @@ var (
 	ErrLost          = rpc.NewError("storage.lost", "a record is missing, and every other server that may hold it is declared lost")
 	ErrNoSource      = rpc.NewError("storage.no_source", "a server that may hold records of the volume cannot be read")
 	ErrStaleCopy     = rpc.NewError("storage.stale_copy", "the volume is open, removed or changed since the copy was requested")
-	ErrSlotQueued    = rpc.NewError("storage.slot_queued", "the storage server completes other transfers, and the slot is still queued")
-	ErrSlotRefused   = rpc.NewError("storage.slot_refused", "the storage server has no bandwidth for another upload")
+	ErrPermitQueued  = rpc.NewError("storage.permit_queued", "the storage server completes other transfers, and the permit is still queued")
+	ErrPermitRefused = rpc.NewError("storage.permit_refused", "the storage server has no bandwidth for another upload")
 	ErrBadRequest    = rpc.NewError("storage.bad_request", "the request is malformed")
 )
 
@@ -81,8 +81,8 @@ type AppendRequest struct {
 // AppendReply tells the gateway the server's map version, so that it learns of new volumes early.
 type AppendReply struct {
 	MapVersion clustermap.Version
-	// HasSlotWaiters is set while many others wait for slots in this direction, so that a caller that uses slots should continue to.
-	HasSlotWaiters bool
+	// HasPermitWaiters is set while many others wait for permits in this direction, so that a caller that uses permits should continue to.
+	HasPermitWaiters bool
 }
 
 // ReadRequest selects RecordCount records, starting at Address.
@@ -99,31 +99,32 @@ type ReadReply struct {
 	rpc.Attachment `msg:"-"`
 	// Unreadable is set if the disk failed to read some records of an Unverified read.
 	Unreadable bool
-	// HasSlotWaiters is as in AppendReply.
-	HasSlotWaiters bool
+	// HasPermitWaiters is as in AppendReply.
+	HasPermitWaiters bool
 }
 
-// SlotRequest asks for the bandwidth to append RecordCount records, or to read them if IsRead is set. ID is random for each slot, and ClientID for each client.
-type SlotRequest struct {
+// PermitRequest asks for the bandwidth to append RecordCount records, or to read them if IsRead is set.
+// ID is random for each permit, and ClientID for each client.
+type PermitRequest struct {
 	rpc.Deadline `msg:"-"`
 	ID, ClientID uint64
 	IsRead       bool
 	RecordCount  int64
-	// IsFirst marks the first chunk of an upload, which may get ErrSlotRefused. That takes longer if IsPart is set.
+	// IsFirst marks the first chunk of an upload, which may get ErrPermitRefused. That takes longer if IsPart is set.
 	IsFirst, IsPart bool
 	// The server serves each AccessKey in turn, and each Bucket within it.
 	AccessKey, Bucket string
 }
 
-// SlotRelease ends the slot with ID. IsCompleted is set if its transfer has succeeded.
-type SlotRelease struct {
+// PermitRelease ends the permit with ID. IsCompleted is set if its transfer has succeeded.
+type PermitRelease struct {
 	ID          uint64
 	IsCompleted bool
 	IsRead      bool
 }
 
-// HoldRequest names the volumes that downloads in progress have yet to read.
-type HoldRequest struct {
+// ReadLeaseRequest names the volumes that downloads in progress have yet to read.
+type ReadLeaseRequest struct {
 	Volumes []clustermap.VolumeID
 	// Holder is the name of the calling gateway, or empty. Released lists the volumes that its downloads no longer need.
 	Holder   string

@@ -20,7 +20,7 @@ func (z AppendReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, uint64(z.MapVersion))
-	o = msgp.AppendBool(o, z.HasSlotWaiters)
+	o = msgp.AppendBool(o, z.HasPermitWaiters)
 	return
 }
 
@@ -45,9 +45,9 @@ func (z *AppendReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HasSlotWaiters, bts, err = msgp.ReadBoolBytes(bts)
+		z.HasPermitWaiters, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "HasSlotWaiters")
+			err = msgp.WrapError(err, "HasPermitWaiters")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -386,7 +386,192 @@ func (z Handover) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *HoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z PermitRelease) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "ID"
+	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.ID)
+	// string "IsCompleted"
+	o = append(o, 0xab, 0x49, 0x73, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsCompleted)
+	// string "IsRead"
+	o = append(o, 0xa6, 0x49, 0x73, 0x52, 0x65, 0x61, 0x64)
+	o = msgp.AppendBool(o, z.IsRead)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PermitRelease) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "IsCompleted":
+			z.IsCompleted, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsCompleted")
+				return
+			}
+		case "IsRead":
+			z.IsRead, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsRead")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PermitRelease) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint64Size + 12 + msgp.BoolSize + 7 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PermitRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 8
+	// string "ID"
+	o = append(o, 0x88, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.ID)
+	// string "ClientID"
+	o = append(o, 0xa8, 0x43, 0x6c, 0x69, 0x65, 0x6e, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.ClientID)
+	// string "IsRead"
+	o = append(o, 0xa6, 0x49, 0x73, 0x52, 0x65, 0x61, 0x64)
+	o = msgp.AppendBool(o, z.IsRead)
+	// string "RecordCount"
+	o = append(o, 0xab, 0x52, 0x65, 0x63, 0x6f, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.RecordCount)
+	// string "IsFirst"
+	o = append(o, 0xa7, 0x49, 0x73, 0x46, 0x69, 0x72, 0x73, 0x74)
+	o = msgp.AppendBool(o, z.IsFirst)
+	// string "IsPart"
+	o = append(o, 0xa6, 0x49, 0x73, 0x50, 0x61, 0x72, 0x74)
+	o = msgp.AppendBool(o, z.IsPart)
+	// string "AccessKey"
+	o = append(o, 0xa9, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79)
+	o = msgp.AppendString(o, z.AccessKey)
+	// string "Bucket"
+	o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+	o = msgp.AppendString(o, z.Bucket)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PermitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "ClientID":
+			z.ClientID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClientID")
+				return
+			}
+		case "IsRead":
+			z.IsRead, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsRead")
+				return
+			}
+		case "RecordCount":
+			z.RecordCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecordCount")
+				return
+			}
+		case "IsFirst":
+			z.IsFirst, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsFirst")
+				return
+			}
+		case "IsPart":
+			z.IsPart, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsPart")
+				return
+			}
+		case "AccessKey":
+			z.AccessKey, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AccessKey")
+				return
+			}
+		case "Bucket":
+			z.Bucket, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PermitRequest) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Int64Size + 8 + msgp.BoolSize + 7 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.AccessKey) + 7 + msgp.StringPrefixSize + len(z.Bucket)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ReadLeaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
 	// string "Volumes"
@@ -408,7 +593,7 @@ func (z *HoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *HoldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *ReadLeaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -498,7 +683,7 @@ func (z *HoldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *HoldRequest) Msgsize() (s int) {
+func (z *ReadLeaseRequest) Msgsize() (s int) {
 	s = 1 + 8 + msgp.ArrayHeaderSize + (len(z.Volumes) * (msgp.Uint32Size)) + 7 + msgp.StringPrefixSize + len(z.Holder) + 9 + msgp.ArrayHeaderSize + (len(z.Released) * (msgp.Uint32Size))
 	return
 }
@@ -509,7 +694,7 @@ func (z ReadReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.Unreadable)
-	o = msgp.AppendBool(o, z.HasSlotWaiters)
+	o = msgp.AppendBool(o, z.HasPermitWaiters)
 	return
 }
 
@@ -530,9 +715,9 @@ func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HasSlotWaiters, bts, err = msgp.ReadBoolBytes(bts)
+		z.HasPermitWaiters, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "HasSlotWaiters")
+			err = msgp.WrapError(err, "HasPermitWaiters")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -868,191 +1053,6 @@ func (z *SealRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SealRequest) Msgsize() (s int) {
 	s = 1 + 7 + msgp.Uint32Size + 11 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z SlotRelease) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "ID"
-	o = append(o, 0x83, 0xa2, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.ID)
-	// string "IsCompleted"
-	o = append(o, 0xab, 0x49, 0x73, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsCompleted)
-	// string "IsRead"
-	o = append(o, 0xa6, 0x49, 0x73, 0x52, 0x65, 0x61, 0x64)
-	o = msgp.AppendBool(o, z.IsRead)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *SlotRelease) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "ID":
-			z.ID, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ID")
-				return
-			}
-		case "IsCompleted":
-			z.IsCompleted, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IsCompleted")
-				return
-			}
-		case "IsRead":
-			z.IsRead, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IsRead")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z SlotRelease) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 12 + msgp.BoolSize + 7 + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *SlotRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "ID"
-	o = append(o, 0x88, 0xa2, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.ID)
-	// string "ClientID"
-	o = append(o, 0xa8, 0x43, 0x6c, 0x69, 0x65, 0x6e, 0x74, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.ClientID)
-	// string "IsRead"
-	o = append(o, 0xa6, 0x49, 0x73, 0x52, 0x65, 0x61, 0x64)
-	o = msgp.AppendBool(o, z.IsRead)
-	// string "RecordCount"
-	o = append(o, 0xab, 0x52, 0x65, 0x63, 0x6f, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.RecordCount)
-	// string "IsFirst"
-	o = append(o, 0xa7, 0x49, 0x73, 0x46, 0x69, 0x72, 0x73, 0x74)
-	o = msgp.AppendBool(o, z.IsFirst)
-	// string "IsPart"
-	o = append(o, 0xa6, 0x49, 0x73, 0x50, 0x61, 0x72, 0x74)
-	o = msgp.AppendBool(o, z.IsPart)
-	// string "AccessKey"
-	o = append(o, 0xa9, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79)
-	o = msgp.AppendString(o, z.AccessKey)
-	// string "Bucket"
-	o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
-	o = msgp.AppendString(o, z.Bucket)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *SlotRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "ID":
-			z.ID, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ID")
-				return
-			}
-		case "ClientID":
-			z.ClientID, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ClientID")
-				return
-			}
-		case "IsRead":
-			z.IsRead, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IsRead")
-				return
-			}
-		case "RecordCount":
-			z.RecordCount, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RecordCount")
-				return
-			}
-		case "IsFirst":
-			z.IsFirst, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IsFirst")
-				return
-			}
-		case "IsPart":
-			z.IsPart, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IsPart")
-				return
-			}
-		case "AccessKey":
-			z.AccessKey, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "AccessKey")
-				return
-			}
-		case "Bucket":
-			z.Bucket, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Bucket")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *SlotRequest) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Int64Size + 8 + msgp.BoolSize + 7 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.AccessKey) + 7 + msgp.StringPrefixSize + len(z.Bucket)
 	return
 }
 

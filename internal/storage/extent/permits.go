@@ -12,38 +12,38 @@ import (
 )
 
 const (
-	// saturatedLatency is the duration of a large transfer that starts the use of slots. The gates of a few gateways keep it
-	// lower, and so does a server that has latency and spare bandwidth. congestedLatency, with the wait for the slot, continues it.
+	// saturatedLatency is the duration of a large transfer that starts the use of permits. The gates of a few gateways keep it
+	// lower, and so does a server that has latency and spare bandwidth. congestedLatency, with the wait for the permit, continues it.
 	saturatedLatency = 2 * time.Second
 	congestedLatency = time.Second
 	// unimpededLatency is below that of a transfer at a saturated server, whose gate lets each take TargetLatency. A faster
-	// one shows that the waiters for slots are limited by something else, such as their own links.
+	// one shows that the waiters for permits are limited by something else, such as their own links.
 	unimpededLatency = flow.TargetLatency / 2
-	// slotUseDuration is how long a transfer's evidence of congestion, or of its absence, is valid.
-	slotUseDuration = 3 * time.Second
+	// permitUseDuration is how long a transfer's evidence of congestion, or of its absence, is valid.
+	permitUseDuration = 3 * time.Second
 )
 
-// errSuperseded ends a transfer that another call has made needless while it waited for its slot.
+// errSuperseded ends a transfer that another call has made needless while it waited for its permit.
 var errSuperseded = errors.New("another call has completed the transfer")
 
-// slotClient makes the large transfers of one direction wait for a slot of their storage server, while
+// permitClient makes the large transfers of one direction wait for a permit of their storage server, while
 // this client's own transfers are very slow. Otherwise it adds no round trip, and waits behind no other client.
-type slotClient struct {
+type permitClient struct {
 	endpoint rpc.Endpoint
 	isRead   bool
-	// id is 0 until the first slot.
+	// id is 0 until the first permit.
 	id atomic.Uint64
-	// congestedUntil is a value of Runtime.Now. Until then the client uses slots.
+	// congestedUntil is a value of Runtime.Now. Until then the client uses permits.
 	congestedUntil atomic.Int64
 }
 
-// isRequired reports whether a transfer of recordCount records with server must start with acquireSlot.
-func (c *slotClient) isRequired(server *peer, recordCount int64, now time.Duration) bool {
+// isRequired reports whether a transfer of recordCount records with server must start with acquirePermit.
+func (c *permitClient) isRequired(server *peer, recordCount int64, now time.Duration) bool {
 	return isLargeTransfer(recordCount) && int64(now) < c.congestedUntil.Load() && int64(now) >= c.getExemption(server).Load()
 }
 
-// getExemption returns the value of Runtime.Now until which transfers with server need no slot.
-func (c *slotClient) getExemption(server *peer) *atomic.Int64 {
+// getExemption returns the value of Runtime.Now until which transfers with server need no permit.
+func (c *permitClient) getExemption(server *peer) *atomic.Int64 {
 	if c.isRead {
 		return &server.readExemptUntil
 	}
@@ -52,13 +52,14 @@ func (c *slotClient) getExemption(server *peer) *atomic.Int64 {
 
 func isLargeTransfer(recordCount int64) bool { return recordCount > record.GetCount(smallBodyBytes)+1 }
 
-// recordSuccess notes a transfer of recordCount records that took latency, of which it waited slotWait for its slot, and whether server has reported waiters.
-func (c *slotClient) recordSuccess(server *peer, recordCount int64, latency, slotWait time.Duration, hasWaiters bool, now time.Duration) {
-	switch duration := latency - slotWait; {
+// recordSuccess notes a transfer of recordCount records that took latency, of which it waited permitWait for its permit,
+// and whether server has reported waiters.
+func (c *permitClient) recordSuccess(server *peer, recordCount int64, latency, permitWait time.Duration, hasWaiters bool, now time.Duration) {
+	switch duration := latency - permitWait; {
 	case !isLargeTransfer(recordCount):
 	case duration < unimpededLatency:
-		c.getExemption(server).Store(int64(now + slotUseDuration))
-	case isSaturated(server, duration), slotWait > 0 && (hasWaiters || latency >= congestedLatency):
+		c.getExemption(server).Store(int64(now + permitUseDuration))
+	case isSaturated(server, duration), permitWait > 0 && (hasWaiters || latency >= congestedLatency):
 		c.recordCongestion(server, now)
 	}
 }
@@ -70,7 +71,7 @@ func isSaturated(server *peer, duration time.Duration) bool {
 
 // newProgressReporter returns the rpc.Call.OnProgress of a large transfer with server that starts now. permit may be nil.
 // Once the transfer is very slow, it tells the gates of this client and of server that their waiters are in no stall.
-func (c *slotClient) newProgressReporter(server *peer, permit *flow.Permit) func() {
+func (c *permitClient) newProgressReporter(server *peer, permit *flow.Permit) func() {
 	var nextReportAt atomic.Int64
 	nextReportAt.Store(int64(c.endpoint.Runtime.Now() + saturatedLatency))
 	return func() {
@@ -82,22 +83,23 @@ func (c *slotClient) newProgressReporter(server *peer, permit *flow.Permit) func
 		if c.recordCongestion(server, now); permit != nil {
 			permit.Destination.FindGate().ReportProgress()
 		}
-		c.releaseSlot(server, 0, nil) // The server counts the release of an unknown slot as progress.
+		c.releasePermit(server, 0, nil) // The server counts the release of an unknown permit as progress.
 	}
 }
 
-// releaseSlot tells server that the transfer in the slot with slotID has ended with err.
-func (c *slotClient) releaseSlot(server *peer, slotID uint64, err error) {
-	storagerpc.ReleaseSlot.Send(c.endpoint, server.destination, callTimeout, &storagerpc.SlotRelease{ID: slotID, IsCompleted: err == nil, IsRead: c.isRead}, func(*rpc.Empty, error) {})
+// releasePermit tells server that the transfer in the permit with permitID has ended with err.
+func (c *permitClient) releasePermit(server *peer, permitID uint64, err error) {
+	release := &storagerpc.PermitRelease{ID: permitID, IsCompleted: err == nil, IsRead: c.isRead}
+	storagerpc.ReleasePermit.Send(c.endpoint, server.destination, callTimeout, release, func(*rpc.Empty, error) {})
 }
 
-func (c *slotClient) recordCongestion(server *peer, now time.Duration) {
+func (c *permitClient) recordCongestion(server *peer, now time.Duration) {
 	c.getExemption(server).Store(0)
-	c.congestedUntil.Store(int64(now + slotUseDuration))
+	c.congestedUntil.Store(int64(now + permitUseDuration))
 }
 
-// slotWaiter is a transfer that waits for a slot. Its functions must not block.
-type slotWaiter struct {
+// permitWaiter is a transfer that waits for a permit. Its functions must not block.
+type permitWaiter struct {
 	recordCount int64
 	// permit is the transfer's step in the gateway's gate, or nil. isFirst lets the server refuse the transfer.
 	permit  *flow.Permit
@@ -111,26 +113,26 @@ type slotWaiter struct {
 	done func(release func(error), err error)
 }
 
-// acquireSlot calls waiter.done once server has granted a slot, or with an error.
-func (c *slotClient) acquireSlot(server *peer, waiter slotWaiter) {
-	slotID := c.endpoint.Runtime.Random()
-	c.id.CompareAndSwap(0, slotID)
-	request := &storagerpc.SlotRequest{
-		ID: slotID, ClientID: c.id.Load(), IsRead: c.isRead, RecordCount: waiter.recordCount,
+// acquirePermit calls waiter.done once server has granted a permit, or with an error.
+func (c *permitClient) acquirePermit(server *peer, waiter permitWaiter) {
+	permitID := c.endpoint.Runtime.Random()
+	c.id.CompareAndSwap(0, permitID)
+	request := &storagerpc.PermitRequest{
+		ID: permitID, ClientID: c.id.Load(), IsRead: c.isRead, RecordCount: waiter.recordCount,
 	}
 	if permit := waiter.permit; permit != nil {
 		request.IsFirst, request.IsPart, request.AccessKey, request.Bucket = waiter.isFirst, permit.IsPart, permit.Tenant.AccessKey, permit.Tenant.Bucket
 	}
-	release := func(err error) { c.releaseSlot(server, slotID, err) }
+	release := func(err error) { c.releasePermit(server, permitID, err) }
 	// The request may queue behind chunks on a slow link.
-	method := storagerpc.AcquireSlot.WithProgress(func() { waiter.keepWaiting(true) })
+	method := storagerpc.AcquirePermit.WithProgress(func() { waiter.keepWaiting(true) })
 	var handleReply func(*rpc.Empty, error)
 	handleReply = func(_ *rpc.Empty, err error) {
-		if errors.Is(err, storagerpc.ErrSlotQueued) || errors.Is(err, storagerpc.ErrSlotRefused) {
-			c.recordCongestion(server, c.endpoint.Runtime.Now()) // A repeat during a long wait needs a slot too.
+		if errors.Is(err, storagerpc.ErrPermitQueued) || errors.Is(err, storagerpc.ErrPermitRefused) {
+			c.recordCongestion(server, c.endpoint.Runtime.Now()) // A repeat during a long wait needs a permit too.
 		}
 		switch {
-		case !errors.Is(err, storagerpc.ErrSlotQueued):
+		case !errors.Is(err, storagerpc.ErrPermitQueued):
 			waiter.done(release, err)
 		case waiter.keepWaiting(false):
 			if waiter.permit != nil {

@@ -55,12 +55,12 @@ func TestDownloadsThroughManyGatewaysFinishOnSlowStorage(t *testing.T) {
 	})
 }
 
-// One chunk of each gateway takes 8 s on average, which is close to OperationTimeout. The first ones are sent without slots.
+// One chunk of each gateway takes 8 s on average, which is close to OperationTimeout. The first ones are sent without permits.
 func TestUploadsAreRefusedOrFinishAtAnyBandwidth(t *testing.T) {
 	require.NoError(t, uploadToSlowDisks(t, 300*time.Millisecond))
 }
 
-// The first chunks, which are sent without slots, wait up to 19 s for the disks.
+// The first chunks, which are sent without permits, wait up to 19 s for the disks.
 func TestFirstChunksOutlastAnyQueueOfTheDisks(t *testing.T) {
 	knownissue.Check(t, 45, uploadToSlowDisks(t, 700*time.Millisecond))
 }
@@ -76,7 +76,7 @@ func uploadToSlowDisks(t *testing.T, writeTime time.Duration) (violation error) 
 	return violation
 }
 
-// slowDisksGradually limits the disks so that every busy gateway starts to use slots. From slowdownDelay later, a write takes duration.
+// slowDisksGradually limits the disks so that every busy gateway starts to use permits. From slowdownDelay later, a write takes duration.
 func (f *storageFixture) slowDisksGradually(duration time.Duration) {
 	f.limitDisks(storagetest.OperationWrite, 120*time.Millisecond)
 	f.process.Go(func() {
@@ -91,10 +91,10 @@ func TestUploadsInALongQueueForSlotsFinishAndNewOnesAreRefused(t *testing.T) {
 		content, startedAt, refusedCount, storedCount := strings.Repeat("a", 2*mebibyte), f.Now(), 0, 0
 		f.sendConcurrently(manyGatewayCount, func(index int) error {
 			for f.Now()-startedAt < 3*slowdownDelay {
-				isInSlots := f.Now()-startedAt >= slowdownDelay
+				usesPermits := f.Now()-startedAt >= slowdownDelay
 				if _, err := f.gateways[index].PutObject(newPut(fmt.Sprint(index), content, "", unconditional)); errors.Is(err, object.ErrOverloaded) {
 					refusedCount++
-				} else if isInSlots {
+				} else if usesPermits {
 					require.NoError(t, err)
 					storedCount++
 				}
@@ -110,7 +110,7 @@ func TestUploadsInALongQueueForSlotsFinishAndNewOnesAreRefused(t *testing.T) {
 	})
 }
 
-// Each chunk waits for its slots longer than OperationTimeout, and the next one as long in its gateway's gate.
+// Each chunk waits for its permits longer than OperationTimeout, and the next one as long in its gateway's gate.
 func TestPartsOutlastALongQueueForSlots(t *testing.T) {
 	runStorageFixture(t, manyGatewayCount, func(f *storageFixture) {
 		uploadID, err := f.gateways[0].CreateUpload(newWrite("key", "", unconditional), object.Attributes{})
@@ -228,7 +228,7 @@ func TestUploadsToDistantStorageOutlastThePauseOfAllServers(t *testing.T) {
 	require.NoError(t, uploadAcrossPause(t, 3))
 }
 
-// The chunks that other servers have stored keep advancing to the slow one, which must not make those need slots.
+// The chunks that other servers have stored keep advancing to the slow one, which must not make those need permits.
 func TestUploadsToDistantStorageOutlastTheSlowLinkOfOneServer(t *testing.T) {
 	require.NoError(t, uploadAcrossFault(t, 1, func(f *storageFixture, server *simulator.Process) {
 		f.DegradeLinks(simulator.Degradation{Destination: server.GetName(), ByteCost: 1600 * time.Nanosecond})
@@ -251,7 +251,7 @@ func TestUploadOverASlowLinkToPausedServersFailsWithinTheHoldTime(t *testing.T) 
 	})
 }
 
-// The late replies and timeouts of reads that the other replica has answered must not make that one need slots.
+// The late replies and timeouts of reads that the other replica has answered must not make that one need permits.
 func TestDownloadsFromDistantStorageOutlastTheSlowDiskOfOneServer(t *testing.T) {
 	const gatewayCount, objectCount, downloadCount = 24, 47, 4000
 	runStorageFixture(t, gatewayCount, func(f *storageFixture) {

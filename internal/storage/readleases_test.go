@@ -27,7 +27,7 @@ func TestDownloadKeepsRemovedVolumesUntilItEnds(t *testing.T) {
 		c.Sleep(10 * time.Millisecond)
 		c.RemoveVolume(first)
 		c.RemoveVolume(second)
-		c.Sleep(5 * storagerpc.HoldDuration)
+		c.Sleep(5 * storagerpc.ReadLeaseDuration)
 		data, err := io.ReadAll(reader)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(body.Data, data))
@@ -35,7 +35,7 @@ func TestDownloadKeepsRemovedVolumesUntilItEnds(t *testing.T) {
 		require.NoError(t, reader.Close())
 		_, err = c.Client.Open(body.Pieces, 0, int64(len(body.Data)))
 		require.ErrorIs(t, err, extent.ErrGone)
-		c.Sleep(storagerpc.HoldDuration + time.Second)
+		c.Sleep(storagerpc.ReadLeaseDuration + time.Second)
 		for _, server := range c.Servers {
 			require.Zero(t, server.GetStatistics().Volumes)
 		}
@@ -51,10 +51,10 @@ func TestDownloadOfARemovedVolumeOutlastsRestartsOfBothServers(t *testing.T) {
 		c.Sleep(10 * time.Millisecond)
 		c.RemoveVolume(volume)
 		for _, server := range slices.Repeat(c.Servers, 2) {
-			c.Sleep(c.DrawDuration(0, 2*storagerpc.HoldDuration))
+			c.Sleep(c.DrawDuration(0, 2*storagerpc.ReadLeaseDuration))
 			c.StartServer(server)
 		}
-		c.Sleep(2 * storagerpc.HoldDuration)
+		c.Sleep(2 * storagerpc.ReadLeaseDuration)
 		data, err := io.ReadAll(reader)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(body.Data, data))
@@ -65,7 +65,7 @@ func TestDownloadOfARemovedVolumeOutlastsRestartsOfBothServers(t *testing.T) {
 
 // openRemovedBody starts a gateway's download, and removes its volume from the map.
 func openRemovedBody(t *testing.T, c *extenttest.Cluster) (extenttest.Body, io.ReadCloser) {
-	c.ConfigureClient(func(options *extent.Options) { options.HolderName = "gateway" })
+	c.ConfigureClient(func(options *extent.Options) { options.LeaseHolderName = "gateway" })
 	volume := c.AddVolume(0, 1)
 	body := c.Write(12 << 20)
 	reader, err := c.Client.Open(body.Pieces, 0, int64(len(body.Data)))
@@ -92,9 +92,9 @@ func readAfterPause(t *testing.T, c *extenttest.Cluster, pause time.Duration, bo
 func TestDownloadOfARemovedVolumeOutlastsAPauseOfItsGateway(t *testing.T) {
 	extenttest.Run(t, 3, 2, func(c *extenttest.Cluster) {
 		body, reader := openRemovedBody(t, c)
-		require.NoError(t, readAfterPause(t, c, storagerpc.MaxHoldDuration-time.Second, body, reader))
+		require.NoError(t, readAfterPause(t, c, storagerpc.MaxReadLeaseDuration-time.Second, body, reader))
 		require.NoError(t, reader.Close())
-		c.Sleep(storagerpc.HoldDuration + time.Second)
+		c.Sleep(storagerpc.ReadLeaseDuration + time.Second)
 		require.Zero(t, countReplicas(c), "a download that has ended holds nothing")
 	})
 }
@@ -104,9 +104,9 @@ func TestHoldsOfADeadGatewayEnd(t *testing.T) {
 		extenttest.Run(t, 4, 2, func(c *extenttest.Cluster) {
 			openRemovedBody(t, c)
 			c.Gateway.Crash()
-			duration := storagerpc.MaxHoldDuration
+			duration := storagerpc.MaxReadLeaseDuration
 			if isSpaceShort {
-				duration = storagerpc.HoldDuration
+				duration = storagerpc.ReadLeaseDuration
 				for _, server := range c.Servers {
 					server.Device.SetCapacity(server.GetStatistics().UsedBytes * 5 / 4)
 				}
@@ -121,7 +121,7 @@ func TestDownloadOfARemovedVolumeOutlastsAnyPauseOfItsGateway(t *testing.T) {
 	var violation error
 	extenttest.Run(t, 5, 2, func(c *extenttest.Cluster) {
 		body, reader := openRemovedBody(t, c)
-		violation = readAfterPause(t, c, storagerpc.MaxHoldDuration+time.Second, body, reader)
+		violation = readAfterPause(t, c, storagerpc.MaxReadLeaseDuration+time.Second, body, reader)
 	})
 	knownissue.Check(t, 67, violation)
 }
@@ -144,7 +144,7 @@ func TestDownloadHoldsTheSegmentsThatItHasRequestedAhead(t *testing.T) {
 		require.NoError(t, err)
 		c.Sleep(10 * time.Millisecond)
 		c.RemoveVolume(volume)
-		c.Sleep(2 * storagerpc.HoldDuration)
+		c.Sleep(2 * storagerpc.ReadLeaseDuration)
 		data, err := io.ReadAll(reader)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(body.Data, data))
@@ -155,12 +155,12 @@ func TestDownloadHoldsTheSegmentsThatItHasRequestedAhead(t *testing.T) {
 func TestServerReportsARemovedVolumeUntilItsDownloadEnds(t *testing.T) {
 	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
 		_, reader := openRemovedBody(t, c)
-		c.Sleep(2 * storagerpc.HoldDuration)
+		c.Sleep(2 * storagerpc.ReadLeaseDuration)
 		for _, server := range c.Servers {
 			require.Equal(t, 1, server.GetStatus(false).ListedVolumeCount)
 		}
 		require.NoError(t, reader.Close())
-		c.Sleep(2 * storagerpc.HoldDuration)
+		c.Sleep(2 * storagerpc.ReadLeaseDuration)
 		for _, server := range c.Servers {
 			require.Zero(t, server.GetStatus(false).ListedVolumeCount)
 		}
@@ -182,7 +182,7 @@ func TestDownloadOfARemovedVolumeFollowsItsServersToNewAddresses(t *testing.T) {
 		c.Sleep(2 * time.Second)
 		c.RemoveVolume(volume)
 		c.PublishMap(func(next *clustermap.Map) { next.StorageServers = servers })
-		c.Sleep(2 * storagerpc.HoldDuration)
+		c.Sleep(2 * storagerpc.ReadLeaseDuration)
 		require.NoError(t, readAfterPause(t, c, 0, body, reader))
 	})
 }
@@ -195,7 +195,7 @@ func TestDownloadOfARemovedVolumeOutlastsTheReplacementOfBothDisks(t *testing.T)
 		for _, server := range c.Servers {
 			server.Device.Wipe()
 			c.StartServer(server)
-			c.Sleep(2 * storagerpc.HoldDuration)
+			c.Sleep(2 * storagerpc.ReadLeaseDuration)
 		}
 		violation = readAfterPause(t, c, 0, body, reader)
 	})
@@ -207,12 +207,12 @@ func TestServerThatMissedMapsWaitsForHoldsBeforeItDeletesAVolume(t *testing.T) {
 	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
 		volume := c.AddVolume(0, 1)
 		c.Write(1 << 20)
-		c.Sleep(storagerpc.HoldDuration)
+		c.Sleep(storagerpc.ReadLeaseDuration)
 		c.PublishMap(func(next *clustermap.Map) {
 			next.Version++
 			next.Volumes = slices.DeleteFunc(slices.Clone(next.Volumes), func(entry clustermap.Volume) bool { return entry.ID == volume })
 		})
-		c.Sleep(storagerpc.HoldDuration - time.Second)
+		c.Sleep(storagerpc.ReadLeaseDuration - time.Second)
 		require.EqualValues(t, 2, countReplicas(c))
 		c.PublishMap(func(next *clustermap.Map) { next.Version++ })
 		c.Sleep(2 * time.Second)
@@ -225,7 +225,7 @@ func TestDownloadWithOneHeldReplicaOutlastsARestartOfItsServer(t *testing.T) {
 	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
 		volume := c.AddVolume(0, 1)
 		body := c.Write(12 << 20)
-		c.Sleep(storagerpc.HoldDuration)
+		c.Sleep(storagerpc.ReadLeaseDuration)
 		c.BlockLink(c.Gateway.GetName(), c.Servers[0].Process.GetName())
 		c.BlockLink(c.Servers[1].Process.GetName(), c.Servers[0].Process.GetName())
 		reader, err := c.Client.Open(body.Pieces, 0, int64(len(body.Data)))
@@ -234,7 +234,7 @@ func TestDownloadWithOneHeldReplicaOutlastsARestartOfItsServer(t *testing.T) {
 		c.RemoveVolume(volume)
 		c.Sleep(time.Second)
 		c.UnblockLink(c.Gateway.GetName(), c.Servers[0].Process.GetName())
-		c.Sleep(storagerpc.HoldDuration)
+		c.Sleep(storagerpc.ReadLeaseDuration)
 		require.EqualValues(t, 1, countReplicas(c))
 		c.Servers[1].Process.Crash()
 		c.Go(func() {

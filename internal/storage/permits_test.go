@@ -15,13 +15,13 @@ import (
 	"tenure/internal/storage/storagetest"
 )
 
-// abandonSlots has another process request count slots of each server in each direction, and release none.
-func abandonSlots(c *extenttest.Cluster, count int) {
+// abandonPermits has another process request count permits of each server in each direction, and release none.
+func abandonPermits(c *extenttest.Cluster, count int) {
 	endpoint := c.StartProcess("other").GetEndpoint()
 	for _, server := range c.Servers {
 		for index := range 2 * count {
-			request := &storagerpc.SlotRequest{ID: uint64(index), ClientID: 1, IsRead: index < count, RecordCount: 256}
-			storagerpc.AcquireSlot.Send(endpoint, simulator.GetDefaultPeer(server.Name), 10*time.Second, request, func(*rpc.Empty, error) {})
+			request := &storagerpc.PermitRequest{ID: uint64(index), ClientID: 1, IsRead: index < count, RecordCount: 256}
+			storagerpc.AcquirePermit.Send(endpoint, simulator.GetDefaultPeer(server.Name), 10*time.Second, request, func(*rpc.Empty, error) {})
 		}
 	}
 	c.Sleep(10 * time.Millisecond)
@@ -39,7 +39,7 @@ func measureTransfer(t *testing.T, c *extenttest.Cluster, body extenttest.Body, 
 	return c.Now() - startedAt
 }
 
-// The holders of the slots may be dead, or behind a slow link. The client has just used the servers, or has been idle.
+// The holders of the permits may be dead, or behind a slow link. The client has just used the servers, or has been idle.
 func TestSlotsOfOtherGatewaysDoNotDelayFastTransfers(t *testing.T) {
 	for _, abandonedCount := range []int{4, 100} {
 		for _, idleTime := range []time.Duration{0, time.Minute} {
@@ -48,7 +48,7 @@ func TestSlotsOfOtherGatewaysDoNotDelayFastTransfers(t *testing.T) {
 					c.AddVolume(0, 1)
 					body := c.Write(32 << 20)
 					c.Sleep(idleTime)
-					abandonSlots(c, abandonedCount)
+					abandonPermits(c, abandonedCount)
 					require.Less(t, measureTransfer(t, c, body, isRead), 100*time.Millisecond, "abandoned_count=%d idle_time=%v is_read=%t", abandonedCount, idleTime, isRead)
 				})
 			}
@@ -56,8 +56,8 @@ func TestSlotsOfOtherGatewaysDoNotDelayFastTransfers(t *testing.T) {
 	}
 }
 
-// startUsingSlots has c.Client do one transfer of a MiB of body for which slowServers need over 2 s.
-func startUsingSlots(t *testing.T, c *extenttest.Cluster, slowServers []*extenttest.Server, body extenttest.Body, isRead bool) {
+// startUsingPermits has c.Client do one transfer of a MiB of body for which slowServers need over 2 s.
+func startUsingPermits(t *testing.T, c *extenttest.Cluster, slowServers []*extenttest.Server, body extenttest.Body, isRead bool) {
 	for _, server := range slowServers {
 		server.Hook = func(operation storagetest.Operation) error {
 			if operation == storagetest.OperationSync || operation == storagetest.OperationRead {
@@ -78,9 +78,9 @@ func TestSlotsOfADeadGatewayDelaySlowTransfersBriefly(t *testing.T) {
 		extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
 			c.AddVolume(0, 1)
 			body := c.Write(8 << 20)
-			startUsingSlots(t, c, c.Servers, body, isRead)
+			startUsingPermits(t, c, c.Servers, body, isRead)
 			c.DegradeLinks(simulator.Degradation{Source: c.Gateway.GetName(), Delay: 130 * time.Millisecond})
-			abandonSlots(c, 100)
+			abandonPermits(c, 100)
 			duration := measureTransfer(t, c, body, isRead)
 			require.True(t, time.Second <= duration && duration <= 5*time.Second, "is_read=%t duration=%v", isRead, duration)
 		})
@@ -94,11 +94,11 @@ func TestChunkLeavesTheOnlyServerWithAQueueForSlots(t *testing.T) {
 		body, endpoint := c.Write(1<<20), c.StartProcess("other").GetEndpoint()
 		for round := range uint64(20) {
 			c.Sleep(time.Minute)
-			startUsingSlots(t, c, c.Servers[:1], body, false)
-			// Other clients hold every slot of the first server.
+			startUsingPermits(t, c, c.Servers[:1], body, false)
+			// Other clients hold every permit of the first server.
 			for index := range uint64(10) {
-				request := &storagerpc.SlotRequest{ID: 10*round + index, ClientID: index, RecordCount: 256}
-				storagerpc.AcquireSlot.Send(endpoint, simulator.GetDefaultPeer(c.Servers[0].Name), time.Minute, request, func(*rpc.Empty, error) {})
+				request := &storagerpc.PermitRequest{ID: 10*round + index, ClientID: index, RecordCount: 256}
+				storagerpc.AcquirePermit.Send(endpoint, simulator.GetDefaultPeer(c.Servers[0].Name), time.Minute, request, func(*rpc.Empty, error) {})
 			}
 			c.Sleep(10 * time.Millisecond)
 			startedAt := c.Now()
@@ -111,7 +111,8 @@ func TestChunkLeavesTheOnlyServerWithAQueueForSlots(t *testing.T) {
 func TestServerRejectsASlotOfAnInvalidSize(t *testing.T) {
 	extenttest.Run(t, 2, 2, func(c *extenttest.Cluster) {
 		for _, count := range []int64{-1, 0, storagerpc.MaxRecordCount + 1} {
-			_, err := storagerpc.AcquireSlot.Call(c.Gateway.GetEndpoint(), simulator.GetDefaultPeer(c.Servers[0].Name), time.Second, &storagerpc.SlotRequest{RecordCount: count})
+			request := &storagerpc.PermitRequest{RecordCount: count}
+			_, err := storagerpc.AcquirePermit.Call(c.Gateway.GetEndpoint(), simulator.GetDefaultPeer(c.Servers[0].Name), time.Second, request)
 			require.ErrorIs(t, err, storagerpc.ErrBadRequest)
 		}
 	})
@@ -122,7 +123,7 @@ func TestSlotsOfOtherGatewaysDoNotDelayABurstOfIdleOnes(t *testing.T) {
 	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
 		c.AddVolume(0, 1)
 		c.Write(1)
-		abandonSlots(c, 100)
+		abandonPermits(c, 100)
 		startedAt := c.Now()
 		require.NoError(t, sched.RunParallel(c.Gateway, clientCount, clientCount, func(int) error {
 			c.ConfigureClient(func(*extent.Options) {})
