@@ -95,7 +95,7 @@ func (w *recordWriter) admitAppend(appended write) error {
 	if v == nil {
 		return fmt.Errorf("%w: volume=%d", storagerpc.ErrUnknownVolume, appended.address.Volume)
 	}
-	if v.sealed || !v.listed || v.usedBytes/capacityFactor >= v.entry.CapacityBytes {
+	if !v.acceptsAppends() || !v.listed || v.usedBytes/capacityFactor >= v.entry.CapacityBytes {
 		return fmt.Errorf("%w: volume=%d", storagerpc.ErrSealed, v.id)
 	}
 	if err := w.enqueueWrite(v, appended); err != nil {
@@ -139,7 +139,7 @@ func (w *recordWriter) drainWriteQueue(v *volume, extent uint64, queue *writeQue
 	for {
 		w.table.mutex.Lock()
 		if !queue.takeGroup() {
-			if queue.isDraining = false; queue.tail == nil || v.catalogSaved {
+			if queue.isDraining = false; queue.tail == nil || v.catalog == catalogSaved {
 				delete(v.writeQueues, extent)
 			}
 			w.table.releaseVolume(v)
@@ -179,7 +179,7 @@ func (w *recordWriter) finishWrites(v *volume, writes []write, err error) {
 	} else if !errors.Is(err, rpc.ErrTimeout) { // An expired group was not written.
 		w.table.statistics.DiskErrorCount++
 		w.logger.Error("write failed; the replica is sealed", "volume", v.id, "error", err)
-		v.sealed = true
+		v.stopAppends()
 		if !errors.Is(err, ErrUnlinked) {
 			w.health.recordError(err)
 		}
@@ -196,7 +196,7 @@ func (w *recordWriter) finishWrites(v *volume, writes []write, err error) {
 			v.usedBytes += v.stored.Add(finished.address.GetRange(int64(len(finished.records)/record.Size))) * record.Size
 		}
 	}
-	if v.sealed && v.pendingAppendCount == 0 {
+	if !v.acceptsAppends() && v.pendingAppendCount == 0 {
 		w.table.volumeChanged.Broadcast()
 	}
 	current := storagerpc.AppendReply{MapVersion: w.table.getMapVersion(), HasPermitWaiters: w.permits.appends.hasWaiters()}

@@ -70,12 +70,12 @@ func (r *replicator) handleSeal(request *storagerpc.SealRequest) (*storagerpc.Se
 			err = fmt.Errorf("%w: volume=%d", storagerpc.ErrUnknownVolume, request.Volume)
 			return true
 		}
-		v.sealed = true
+		v.stopAppends()
 		if v.loadState != loaded || v.pendingAppendCount > 0 {
 			return false
 		}
 		reply, err = &storagerpc.SealReply{
-			Assigned: r.table.isAssigned(v), CaughtUp: v.caughtUp, DiskFailed: r.health.getFailure(r.runtime.Now()) != nil,
+			Assigned: r.table.isAssigned(v), CaughtUp: v.isCaughtUp(), DiskFailed: r.health.getFailure(r.runtime.Now()) != nil,
 			Ranges: slices.Clone(v.stored), Damaged: slices.Clone(v.damaged), Lost: slices.Clone(v.lost),
 		}, nil
 		return true
@@ -161,7 +161,7 @@ func (r *replicator) catchUpVolume(v *volume) error {
 	}
 	r.table.mutex.Lock()
 	defer r.table.mutex.Unlock()
-	v.caughtUp = true
+	v.state = stateSealed
 	return nil
 }
 

@@ -44,7 +44,7 @@ func (r *replicator) handleCopy(request *storagerpc.CopyRequest) (*storagerpc.Co
 	if progress.err != nil {
 		return nil, progress.err
 	}
-	done := progress.doneAt == request.ChangedAt && (progress.partial || v.caughtUp && !v.awaitsRepair())
+	done := progress.doneAt == request.ChangedAt && (progress.partial || v.isCaughtUp() && !v.awaitsRepair())
 	if !done && !v.taskRunning && v.loadState == loaded {
 		v.isRepairCopy = request.IsRepair
 		r.tasks.startTask(v, task{"copy", copyPool, func(v *volume) error { return r.runCopy(v, request) }})
@@ -73,7 +73,8 @@ func (r *replicator) copyVolume(v *volume, request *storagerpc.CopyRequest) (par
 		return true, nil
 	}
 	r.table.mutex.Lock()
-	v.caughtUp, v.catalogSaved = true, false
+	v.state = stateSealed
+	v.invalidateCatalog()
 	awaitsRepair := v.awaitsRepair()
 	r.table.mutex.Unlock()
 	if awaitsRepair {

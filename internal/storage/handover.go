@@ -17,7 +17,7 @@ func (t *replicaTable) awaitsHandover(v *volume) bool {
 		return false
 	}
 	if v.listed {
-		return v.entry.Lost && v.caughtUp && v.handedOverAt == 0
+		return v.entry.Lost && v.isCaughtUp() && v.handedOverAt == 0
 	}
 	if v.handedOverAt > v.assignedAt {
 		return false
@@ -77,7 +77,7 @@ func (r *replicator) handleRestore(request *storagerpc.AppendRequest) (*rpc.Empt
 	finished := r.runtime.NewSignal()
 	r.table.mutex.Lock()
 	v := r.table.findVolume(request.Address.Volume)
-	isIdle := v != nil && v.listed && v.sealed && v.loadState == loaded && !v.taskRunning
+	isIdle := v != nil && v.listed && !v.acceptsAppends() && v.loadState == loaded && !v.taskRunning
 	if isIdle {
 		r.tasks.startTask(v, task{"restore", repairPool, func(v *volume) error {
 			defer finished.Notify()
@@ -100,7 +100,7 @@ func (r *replicator) restoreRecords(v *volume, address record.Address, records [
 		return err
 	}
 	r.table.mutex.Lock()
-	v.catalogSaved = false
+	v.invalidateCatalog()
 	r.table.mutex.Unlock()
 	if err := r.loader.updateCatalog(v); err != nil {
 		return err

@@ -39,10 +39,10 @@ func (m *maintainer) startTasks() {
 	m.lastRoundAt = now
 	var pending []*volume
 	for _, v := range slices.Backward(m.table.volumes) {
-		if !v.sealed && !v.isOpenInMap() && now-v.openAt >= m.options.SealDelay {
-			v.sealed = true
+		if v.acceptsAppends() && !v.isOpenInMap() && now-v.openAt >= m.options.SealDelay {
+			v.stopAppends()
 		}
-		if v.incompleteFor += elapsed; !v.listed || v.caughtUp && !v.isDamaged() {
+		if v.incompleteFor += elapsed; !v.listed || v.isCaughtUp() && !v.isDamaged() {
 			v.incompleteFor = 0
 		}
 		if !v.removed && m.table.isObsolete(v) {
@@ -109,11 +109,11 @@ func (m *maintainer) selectTask(v *volume) task {
 		return task{"hand over", handoverPool, m.replicator.handOverVolume}
 	case m.table.isUnmeasured(v) && m.tasks.taskCounts[catchUpPool] >= catchUpPool.getTaskLimit():
 		return task{"measure", measurePool, m.replicator.measureVolume}
-	case v.listed && !v.caughtUp:
+	case v.listed && !v.isCaughtUp():
 		return task{"catch up", catchUpPool, m.replicator.catchUpVolume}
 	case v.entry != nil && (v.awaitsRepair() || len(v.lost) > 0 && m.runtime.Now() >= v.lostRetryAt):
 		return task{"repair", repairPool, m.replicator.repairVolume}
-	case v.isFinal() && !v.catalogSaved:
+	case v.needsCatalog():
 		return task{"save the catalog", catalogPool, m.loader.saveCatalog}
 	case m.table.awaitsHandover(v):
 		return task{"hand over", handoverPool, m.replicator.handOverVolume}

@@ -71,7 +71,8 @@ func (p *diskProber) checkFileNames() {
 		p.table.mutex.Lock()
 		v := p.table.findVolume(file.key.volume)
 		if v != nil {
-			v.sealed, v.unlinkedFiles = true, append(v.unlinkedFiles, file)
+			v.stopAppends()
+			v.unlinkedFiles = append(v.unlinkedFiles, file)
 			p.table.markDamaged(v, file.key.getRecords())
 			p.table.maintenanceWake.Notify()
 		}

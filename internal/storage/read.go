@@ -86,7 +86,7 @@ func (r *recordReader) serveRead(v *volume, request *storagerpc.ReadRequest) (*b
 		return records, nil
 	}
 	r.table.mutex.Lock()
-	if !request.Unverified && v.listed && v.caughtUp && !v.entry.Lost {
+	if !request.Unverified && v.listed && v.isCaughtUp() && !v.entry.Lost {
 		// The caller has a pointer to the records. A scan cannot tell a corrupt record from one that was never written (R33).
 		r.table.markMissing(v, invalid)
 	} else {

@@ -50,7 +50,7 @@ func (l *replicaLoader) loadCatalog(v *volume) error {
 	if contents.VerifiedAt != 0 {
 		v.verifiedAt = l.runtime.Now() - max(0, l.runtime.GetWallTime().Sub(time.UnixMilli(contents.VerifiedAt)))
 	}
-	v.loadState, v.caughtUp, v.catalogSaved, v.assignedAt = loaded, true, true, max(v.assignedAt, contents.AssignedAt)
+	v.loadState, v.state, v.catalog, v.assignedAt = loaded, stateSealed, catalogSaved, max(v.assignedAt, contents.AssignedAt)
 	v.damaged = v.stored.Intersect(contents.Damaged)
 	l.table.markDamaged(v, v.stored.Subtract(present))
 	return nil
@@ -80,10 +80,14 @@ func (l *replicaLoader) saveCatalog(v *volume) error {
 	err = l.disk.WriteCatalog(v.id, encoded)
 	l.table.mutex.Lock()
 	defer l.table.mutex.Unlock()
-	if v.hasCatalogError = err != nil; err != nil {
+	if err != nil {
+		v.catalog = catalogFailed
 		return err
 	}
-	v.catalogSaved = slices.Equal(damaged, v.damaged) // A read may have found more meanwhile.
+	v.catalog = catalogSaved
+	if !slices.Equal(damaged, v.damaged) { // A read has found more meanwhile.
+		v.invalidateCatalog()
+	}
 	maps.DeleteFunc(v.writeQueues, func(_ uint64, queue *writeQueue) bool { return !queue.isDraining })
 	return nil
 }
@@ -91,7 +95,7 @@ func (l *replicaLoader) saveCatalog(v *volume) error {
 // updateCatalog saves the catalog if the replica is final, and has changed since the last one.
 func (l *replicaLoader) updateCatalog(v *volume) error {
 	l.table.mutex.Lock()
-	isDue := v.isFinal() && !v.catalogSaved
+	isDue := v.needsCatalog()
 	l.table.mutex.Unlock()
 	if !isDue {
 		return nil

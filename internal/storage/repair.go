@@ -29,7 +29,9 @@ func (r *replicator) repairVolume(v *volume) error {
 	err := r.fetchDamagedRecords(v)
 	r.table.mutex.Lock()
 	v.lostRetryAt = r.runtime.Now() + maxTaskRetryDelay
-	v.sealed = v.sealed || len(v.damaged) > 0
+	if len(v.damaged) > 0 {
+		v.stopAppends()
+	}
 	r.table.mutex.Unlock()
 	return errors.Join(err, r.loader.updateCatalog(v))
 }

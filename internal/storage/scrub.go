@@ -77,6 +77,7 @@ func (s *scrubber) scrubVolume(v *volume, limit *sched.Throttle) {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
 	if v.loadState == loaded {
-		v.verifiedAt, v.catalogSaved = startedAt, false // The next process continues where this one ends.
+		v.verifiedAt = startedAt
+		v.invalidateCatalog() // The next process continues where this one ends.
 	}
 }

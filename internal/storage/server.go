@@ -146,11 +146,11 @@ func (s *Server) Shutdown(timeout time.Duration) {
 		defer s.table.mutex.Unlock()
 		finished := true
 		for _, v := range s.table.volumes {
-			if !v.sealed {
-				v.sealed = true
+			if v.acceptsAppends() {
+				v.stopAppends()
 				s.table.maintenanceWake.Notify()
 			}
-			finished = finished && (!v.caughtUp || v.removed || v.catalogSaved)
+			finished = finished && (!v.isCaughtUp() || v.removed || v.catalog == catalogSaved)
 		}
 		return finished
 	})

@@ -99,7 +99,7 @@ func (t *replicaTable) allocateSpace(v *volume, added *write) bool {
 
 // isUnmeasured reports whether v is on a replacement disk, and does not know yet how much it has to fetch.
 func (t *replicaTable) isUnmeasured(v *volume) bool {
-	return v.listed && !v.caughtUp && v.loadState == loaded && !v.isMeasured && !t.isAssigned(v)
+	return v.listed && !v.isCaughtUp() && v.loadState == loaded && !v.isMeasured && !t.isAssigned(v)
 }
 
 // reserveRefillSpace takes from clients the space that catch-up and the copies of repair still need.
@@ -108,7 +108,7 @@ func (t *replicaTable) reserveRefillSpace() {
 	for _, v := range t.volumes {
 		if t.isUnmeasured(v) {
 			neededBytes += max(0, v.entry.CapacityBytes-v.usedBytes)
-		} else if !v.caughtUp && (v.listed || v.isRepairCopy) {
+		} else if !v.isCaughtUp() && (v.listed || v.isRepairCopy) {
 			neededBytes += max(0, v.expectedBytes-v.usedBytes)
 		}
 	}

@@ -36,14 +36,16 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 			continue
 		}
 		isDamaged := v.isDamaged()
-		mayBeCollected := v.id < s.table.clusterMap.LossAcceptedBelow && v.listed && v.caughtUp && len(v.getIntactRecords()) == 0 && !v.entry.Lost
-		if allVolumes || v.isOpenInMap() || !v.caughtUp || isDamaged || !v.listed || mayBeCollected {
+		mayBeCollected := v.id < s.table.clusterMap.LossAcceptedBelow && v.listed && v.isCaughtUp() && len(v.getIntactRecords()) == 0 && !v.entry.Lost
+		if allVolumes || v.isOpenInMap() || !v.isCaughtUp() || isDamaged || !v.listed || mayBeCollected {
 			status.Volumes = append(status.Volumes, storagerpc.VolumeStatus{
 				ID: v.id, UsedBytes: v.usedBytes, Full: v.usedBytes >= v.entry.CapacityBytes,
-				Sealed: v.sealed, CaughtUp: v.caughtUp, Damaged: isDamaged, Unlisted: !v.listed, MayBeCollected: mayBeCollected,
+				Sealed: !v.acceptsAppends(), CaughtUp: v.isCaughtUp(), Damaged: isDamaged,
+				Unlisted: !v.listed, MayBeCollected: mayBeCollected,
 				AwaitsFormerServer: v.matchesReplicas && v.entry.IsUnmerged() && !v.hasLocalFault,
-				HasLostRecords:     len(v.lost) > 0 && !v.entry.Lost, Unrepairable: v.hasLocalFault && (!v.caughtUp || isDamaged),
-				IncompleteFor: v.incompleteFor,
+				HasLostRecords:     len(v.lost) > 0 && !v.entry.Lost,
+				Unrepairable:       v.hasLocalFault && (!v.isCaughtUp() || isDamaged),
+				IncompleteFor:      v.incompleteFor,
 			})
 		}
 	}
@@ -60,7 +62,7 @@ func (s *Server) GetStatistics() Statistics {
 	for _, v := range s.table.volumes {
 		statistics.UsedBytes += v.usedBytes
 		statistics.ScrubAge = max(statistics.ScrubAge, now-v.verifiedAt)
-		if v.listed && !v.caughtUp && (!v.matchesReplicas || !v.entry.IsUnmerged()) {
+		if v.listed && !v.isCaughtUp() && (!v.matchesReplicas || !v.entry.IsUnmerged()) {
 			statistics.CatchingUpVolumes++
 		}
 		if v.entry != nil && v.isDamaged() {

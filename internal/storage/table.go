@@ -91,7 +91,7 @@ func (t *replicaTable) findVolume(id clustermap.VolumeID) *volume {
 func (t *replicaTable) addVolume(id clustermap.VolumeID) *volume {
 	index, found := t.searchVolumes(id)
 	if !found {
-		t.volumes = slices.Insert(t.volumes, index, &volume{id: id, sealed: true, verifiedAt: t.runtime.Now()})
+		t.volumes = slices.Insert(t.volumes, index, &volume{id: id, verifiedAt: t.runtime.Now()})
 	}
 	return t.volumes[index]
 }
@@ -122,7 +122,10 @@ func (t *replicaTable) updateVolumes(next *clustermap.Map) {
 		v := t.addVolume(entry.ID)
 		v.entry, v.listed, v.assignedAt = entry, true, max(v.assignedAt, entry.ChangedAt)
 		if entry.ID >= firstNewVolumeID && !isStored {
-			v.caughtUp, v.sealed, v.openAt = true, entry.State != clustermap.VolumeOpen, now
+			v.state, v.openAt = stateOpen, now
+			if entry.State != clustermap.VolumeOpen {
+				v.stopAppends()
+			}
 		}
 	}
 	t.clusterMap, t.mapAppliedAt = next, now
@@ -185,7 +188,8 @@ func (t *replicaTable) markDamaged(v *volume, invalid record.Set) {
 	if added := invalid.Intersect(v.stored).Subtract(v.damaged); len(added) > 0 {
 		t.logger.Warn("stored records are missing or corrupt", "volume", v.id, "record_count", added.GetCount())
 		v.damaged.AddAll(added)
-		v.matchesReplicas, v.catalogSaved = false, false
+		v.matchesReplicas = false
+		v.invalidateCatalog()
 		t.maintenanceWake.Notify()
 	}
 }
@@ -200,7 +204,8 @@ func (t *replicaTable) markMissing(v *volume, missing record.Set) {
 // markIntact records that a read from the disk has verified valid.
 func (t *replicaTable) markIntact(v *volume, valid record.Set) {
 	if len(valid.Intersect(v.damaged)) > 0 {
-		v.damaged, v.lost, v.catalogSaved = v.damaged.Subtract(valid), v.lost.Subtract(valid), false
+		v.damaged, v.lost = v.damaged.Subtract(valid), v.lost.Subtract(valid)
+		v.invalidateCatalog()
 	}
 }
 

@@ -15,6 +15,24 @@ const (
 	scanRequired                   // The volume has no valid catalog.
 )
 
+// replicaState says whether a replica has every acknowledged record, and whether it takes more. No replica returns to an earlier state.
+type replicaState uint8
+
+const (
+	stateCatchingUp replicaState = iota // May lack acknowledged records, and refuses appends. The only successor is stateSealed.
+	stateOpen                           // Was created empty for a new volume, and accepts appends.
+	stateSealed                         // Lists every acknowledged record, and refuses appends.
+)
+
+// catalogState compares a replica's catalog with its records.
+type catalogState uint8
+
+const (
+	catalogStale  catalogState = iota // Absent, or older than the last change.
+	catalogFailed                     // Stale, and the last write has failed.
+	catalogSaved
+)
+
 // volume is the state of one replica. replicaTable.mutex guards its fields.
 type volume struct {
 	id clustermap.VolumeID
@@ -29,12 +47,9 @@ type volume struct {
 	// openAt is when the replica last saw the volume open in its map.
 	openAt time.Duration
 
-	loadState    loadState
-	sealed       bool
-	caughtUp     bool
-	catalogSaved bool
-	// hasCatalogError is set if the last write of the catalog has failed.
-	hasCatalogError bool
+	loadState loadState
+	state     replicaState
+	catalog   catalogState
 	// hasJustSavedDamage is set if the last task that maintenance has started was the save for hasUnsavedDamage.
 	hasJustSavedDamage bool
 	// matchesReplicas is set once the replica has all that the other listed replicas can read, although it awaits a former server.
@@ -81,6 +96,29 @@ type volume struct {
 	copyProgress copyProgress
 }
 
+func (v *volume) isCaughtUp() bool { return v.state != stateCatchingUp }
+
+func (v *volume) acceptsAppends() bool { return v.state == stateOpen }
+
+// stopAppends makes the replica refuse appends permanently.
+func (v *volume) stopAppends() {
+	if v.state == stateOpen {
+		v.state = stateSealed
+	}
+}
+
+// invalidateCatalog follows each change of a field that the catalog records.
+func (v *volume) invalidateCatalog() {
+	if v.catalog == catalogSaved {
+		v.catalog = catalogStale
+	}
+}
+
+// needsCatalog reports whether the replica is final, and its catalog is not current.
+func (v *volume) needsCatalog() bool {
+	return v.state == stateSealed && v.pendingAppendCount == 0 && v.catalog != catalogSaved
+}
+
 func (v *volume) isOpenInMap() bool { return v.listed && v.entry.State == clustermap.VolumeOpen }
 
 func (v *volume) setStored(stored record.Set) {
@@ -101,15 +139,12 @@ func (v *volume) awaitsRepair() bool { return v.damaged.GetCount() > v.lost.GetC
 // isDamaged reports whether the replica lacks records whose loss no operator has accepted (R2). It requires v.entry.
 func (v *volume) isDamaged() bool { return v.awaitsRepair() || len(v.lost) > 0 && !v.entry.Lost }
 
-// isFinal reports whether a catalog may be written.
-func (v *volume) isFinal() bool { return v.sealed && v.caughtUp && v.pendingAppendCount == 0 }
-
 // hasUnsavedDamage reports whether the catalog is due before any repair, which may wait for a silent peer. A disk that refuses it delays no repair.
 func (v *volume) hasUnsavedDamage() bool {
-	return len(v.damaged) > 0 && !v.catalogSaved && !v.hasCatalogError && !v.removed && v.isFinal()
+	return len(v.damaged) > 0 && v.needsCatalog() && v.catalog != catalogFailed && !v.removed
 }
 
 // hasLostRecords reports whether no server can supply some of the invalid records, except one that is declared lost (R2).
 func (v *volume) hasLostRecords(invalid record.Set) bool {
-	return v.listed && v.entry.Lost && !v.entry.IsUnmerged() && v.caughtUp && len(invalid.Subtract(v.stored.Subtract(v.lost))) > 0
+	return v.listed && v.entry.Lost && !v.entry.IsUnmerged() && v.isCaughtUp() && len(invalid.Subtract(v.stored.Subtract(v.lost))) > 0
 }

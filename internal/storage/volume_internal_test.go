@@ -18,12 +18,12 @@ func TestOnlyACaughtUpReplicaOfALostVolumeReportsALoss(t *testing.T) {
 		"the records were never received": {func(*volume) {}, true},
 		"no replica could repair them":    {func(v *volume) { v.stored, v.lost = invalid, invalid }, true},
 		"their repair is pending":         {func(v *volume) { v.stored = invalid }, false},
-		"the replica is catching up":      {func(v *volume) { v.caughtUp = false }, false},
+		"the replica is catching up":      {func(v *volume) { v.state = stateCatchingUp }, false},
 		"the replica has moved":           {func(v *volume) { v.listed = false }, false},
 		"a former server may hold them":   {func(v *volume) { v.entry.FormerServers = []string{"storage-3"} }, false},
 		"no server is declared lost":      {func(v *volume) { v.entry.Lost = false }, false},
 	} {
-		replica := &volume{entry: &clustermap.Volume{Lost: true}, listed: true, caughtUp: true}
+		replica := &volume{entry: &clustermap.Volume{Lost: true}, listed: true, state: stateSealed}
 		test.edit(replica)
 		require.Equal(t, test.expected, replica.hasLostRecords(invalid), name)
 	}

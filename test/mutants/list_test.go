@@ -155,7 +155,7 @@ func listDataMutants() []mutant {
 			setTest("internal/storage", "TestReplicaIsNoSourceUntilCaughtUp"),
 		newMutant(18, "a seal does not wait for appends in progress", "storage/catchup.go", "v.loadState != loaded || v.pendingAppendCount > 0", "v.loadState != loaded").
 			setTest("internal/storage", "TestSealWaitsForAppendsInProgress"),
-		newMutant(18, "a replica accepts appends after its partner has sealed it", "storage/catchup.go", "		v.sealed = true\n", "").
+		newMutant(18, "a replica accepts appends after its partner has sealed it", "storage/catchup.go", "		v.stopAppends()\n", "").
 			setTest("internal/storage", "TestRestartSealsBothReplicasAndCatchesUp"),
 		newMutant(18, "one synced copy acknowledges an append", "storage/extent/upload.go", "!answered.failed && !answered.hasPendingCall()", "!answered.failed"),
 		newMutant(19, "an owner accepts pointers into a condemned volume", "metadata/write.go",

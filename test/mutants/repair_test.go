@@ -20,7 +20,7 @@ func init() {
 			setTest("internal/controller", "TestNothingIsLostWhileAHolderIsUndeclared"),
 		newMutant(2, "a replaced disk counts as read", "controller/lost.go", "return !hasAssignedDisk && ", "return false && !hasAssignedDisk && ").
 			setTest("internal/controller", "TestNothingIsLostWhileAHolderIsUndeclared"),
-		newMutant(2, "a replica that has not caught up reports a loss", "storage/volume.go", " && v.caughtUp && len(", " && len(").
+		newMutant(2, "a replica that has not caught up reports a loss", "storage/volume.go", " && v.isCaughtUp() && len(", " && len(").
 			setTest("internal/storage", "TestOnlyACaughtUpReplicaOfALostVolumeReportsALoss"),
 		newMutant(2, "a lost delete removes a later version", "metadata/lost.go", "if !slices.Contains(current.Object.Pieces, lost) {", "if !slices.Contains(entry.Object.Pieces, lost) {").
 			setTest("test/identity", "TestLostDisksOfDeadServers"),
