@@ -11,11 +11,20 @@ import (
 	"tenure/internal/node/config"
 )
 
-// The restored directories hold the addresses at which the original nodes still answer.
+// The restored directories hold the addresses at which the original nodes still answer. Snapshots also keep the original's cluster ID.
 func TestRestoreAtNewAddressesLeavesTheRunningOriginalAlone(t *testing.T) {
 	t.Parallel()
+	for name, isDeclared := range map[string]bool{"tenure restore": true, "snapshots": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runDrill(t, isDeclared)
+		})
+	}
+}
+
+func runDrill(t *testing.T, isDeclared bool) {
 	original := startFixture(t, localcluster.Options{MetadataServers: 1})
-	original.KillAll()
+	original.takeMarkedBackup("first")
 	restored := createFixture(t, localcluster.Options{MetadataServers: 1, Configure: func(settings *config.Config) {
 		settings.Cluster, settings.S3 = original.Config.Cluster, original.Config.S3
 	}})
@@ -27,6 +36,12 @@ func TestRestoreAtNewAddressesLeavesTheRunningOriginalAlone(t *testing.T) {
 	original.StartAll()
 	original.createObjects()
 
+	if isDeclared {
+		restored.requireCommand("restore")
+		var err error
+		restored.Config, err = config.Load(restored.ConfigPath)
+		require.NoError(t, err)
+	}
 	restored.StartAll()
 	restored.client = restored.NewClient("bucket")
 	restored.createObjects()

@@ -87,10 +87,13 @@ func exchangeProofs(connection io.ReadWriter, secret []byte, local side, expecte
 		return err
 	}
 	remoteNames, remoteProof := received[:2*nameBytes], received[2*nameBytes:]
+	isProven := hmac.Equal(remoteProof, computeProof(secret, remote, remoteHello, localHello, remoteNames))
 	switch found := decodeDestination(remoteNames); {
+	case found.clusterID != expected.clusterID && isProven && local == sideClient: // One of the two clusters was restored from the other.
+		return fmt.Errorf("%w: %w: the peer has cluster.id %q, expected %q", ErrRejected, rpc.ErrWrongNode, found.clusterID, expected.clusterID)
 	case found.clusterID != expected.clusterID:
 		return fmt.Errorf("%w: the peer has cluster.id %q, expected %q", ErrRejected, found.clusterID, expected.clusterID)
-	case !hmac.Equal(remoteProof, computeProof(secret, remote, remoteHello, localHello, remoteNames)):
+	case !isProven:
 		return fmt.Errorf("%w: the peer has a different cluster.secret", ErrRejected)
 	case found.nodeName == expected.nodeName:
 		return nil

@@ -374,4 +374,10 @@ func TestProcessAtReusedAddressExecutesNoCall(t *testing.T) {
 	foreignClient := startNode(t, func(options *Options) { options.ClusterID = "other-cluster" })
 	_, err = otherMethod.Call(foreignClient.Endpoint, server.peer, testTimeout, &testMessage{})
 	require.ErrorContains(t, err, `the peer has cluster.id "test-cluster", expected "other-cluster"`)
+	require.ErrorIs(t, err, rpc.ErrRefused, "a restored cluster has the secret of its original")
+
+	foreignClient = startNode(t, func(options *Options) { options.ClusterID, options.Secret = "other-cluster", []byte("other secret") })
+	_, err = otherMethod.Call(foreignClient.Endpoint, server.peer, testTimeout, &testMessage{})
+	require.ErrorContains(t, err, `the peer has cluster.id "test-cluster"`)
+	require.NotErrorIs(t, err, rpc.ErrRefused, "an answer without a valid proof shows nothing about the called node")
 }
