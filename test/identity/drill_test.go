@@ -57,3 +57,39 @@ func runDrill(t *testing.T, isDeclared bool) {
 		f.requireTwoCopies()
 	}
 }
+
+// The map has only the former addresses of the witnesses, and their new ones cannot be committed without the restarted backend servers.
+func TestRestoreAtNewAddressesSurvivesBackendRestartsBeforeTheWitnessesRegister(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1})
+	f.takeMarkedBackup("first")
+	keys := f.keys
+	f = createFixture(t, localcluster.Options{Directory: f.Directory})
+	f.requireCommand("restore")
+	f.startProcesses(f.GetProcesses(config.RoleBackend)...)
+	for _, process := range f.GetProcesses(config.RoleBackend) {
+		f.waitUntilReady(process)
+	}
+	// These storage servers answer as witnesses, and cannot read the map, so they do not register.
+	var isolated []*localcluster.Process
+	for _, process := range f.GetProcesses(config.RoleStorage) {
+		isolated = append(isolated, f.startVariant(process.Name, func(settings *config.Config, _ *config.Node) {
+			restored, err := config.Load(f.ConfigPath)
+			require.NoError(t, err)
+			settings.Cluster = restored.Cluster
+			for index := range settings.Nodes {
+				if node := &settings.Nodes[index]; node.Role == config.RoleBackend {
+					moveNode(t, node.DataDirectory)(settings, node)
+				}
+			}
+		}))
+	}
+	f.startProcesses(f.FindProcess("metadata-1"))
+	f.waitUntilReady(f.FindProcess("metadata-1"))
+	for _, process := range append(isolated, f.findProcesses("backend-1", "backend-2")...) {
+		process.Kill()
+	}
+	f.StartAll()
+	f.client, f.keys = f.NewClient("bucket"), keys
+	f.requireTwoCopies()
+}

@@ -29,7 +29,8 @@ func HandleProbes(endpoint rpc.Endpoint, role config.Role, listFailedPeers func(
 	probeNode.Handle(endpoint, func(request *ProbeRequest) (*NodeReport, error) {
 		peers := request.Peers
 		for _, failed := range listFailedPeers(maxFailureAge) {
-			if len(peers) < maxPingCount && !slices.Contains(request.Peers, Peer(failed)) {
+			// request.Peers has the present addresses. A former one may belong to another cluster, and a ping would renew its failure.
+			if len(peers) < maxPingCount && !slices.ContainsFunc(request.Peers, func(peer Peer) bool { return peer.Name == failed.Name }) {
 				peers = append(peers, Peer(failed))
 			}
 		}
