@@ -42,7 +42,7 @@ type testCluster struct {
 	client        *client.Client
 	clientProcess *simulator.Process
 	// listWitnessed, if set, is that of the servers that start later.
-	listWitnessed func(backend.Backend) ([]backendrpc.Observation, error)
+	listWitnessed func(backend.Backend, []string) ([]backendrpc.Observation, error)
 }
 
 type testServer struct {

@@ -109,7 +109,7 @@ func TestStaleObservationsBlockNoMove(t *testing.T) {
 	for seed := range *growthSeedCount {
 		runCluster(t, backend.ModelOrdered, 6, seed, func(c *testCluster) {
 			var recorded []backendrpc.Observation
-			c.listWitnessed = func(backend.Backend) ([]backendrpc.Observation, error) { return slices.Clone(recorded), nil }
+			c.listWitnessed = func(backend.Backend, []string) ([]backendrpc.Observation, error) { return slices.Clone(recorded), nil }
 			var drained []int
 			for range 4 {
 				for range 20 {

@@ -270,7 +270,7 @@ func TestNoSlotOfAnyEpochLeavesRolledBackDisks(t *testing.T) {
 		c.waitForAllServers(time.Minute, func(status *backendrpc.Status) bool { return status.LayoutVersion > 1 })
 		drained := c.waitForPlacement(time.Minute)
 		require.True(t, slices.ContainsFunc(drained.Slots[:], func(slot backendrpc.Slot) bool { return slot.Epoch > 1 }))
-		c.listWitnessed = func(backend.Backend) ([]backendrpc.Observation, error) {
+		c.listWitnessed = func(backend.Backend, []string) ([]backendrpc.Observation, error) {
 			return []backendrpc.Observation{{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{1 << 62, 1 << 62, 1 << 62}, Epoch: 1, FirstEpoch: 1}}, nil
 		}
 		for index, server := range c.servers {

@@ -30,7 +30,9 @@ func (c *testCluster) crashAfterSwitch() (partition backend.Partition, snapshots
 	c.pollUntil(func() bool { return c.getStatus(3).LayoutVersion > copyVersion })
 	c.crashAllServers()
 	observations := c.client.ListObservations()
-	c.listWitnessed = func(backend.Backend) ([]backendrpc.Observation, error) { return slices.Clone(observations), nil }
+	c.listWitnessed = func(backend.Backend, []string) ([]backendrpc.Observation, error) {
+		return slices.Clone(observations), nil
+	}
 	return partition, snapshots
 }
 
@@ -70,7 +72,9 @@ func TestSourcesThatAcceptALossEndTheWaitOfAnImport(t *testing.T) {
 			expected, sources, reason := []string{"old"}, snapshots, "start this backend server, its peers and one metadata server with --accept-loss"
 			if !hasWitnesses {
 				snapshots, expected, reason = nil, []string{"key", "old"}, "no witness answers"
-				c.listWitnessed = func(backend.Backend) ([]backendrpc.Observation, error) { return nil, errors.New("no witness answers") }
+				c.listWitnessed = func(backend.Backend, []string) ([]backendrpc.Observation, error) {
+					return nil, errors.New("no witness answers")
+				}
 			}
 			c.restartAllWithDisks(snapshots)
 			c.requireNoImport(partition)
@@ -109,7 +113,9 @@ func TestClientAcceptsTheLossOfASourceThatServesNoSlot(t *testing.T) {
 		snapshots := c.cloneDisks(source[:]...)
 		putKeys(t, c.client, partition, "key")
 		observations := c.client.ListObservations()
-		c.listWitnessed = func(backend.Backend) ([]backendrpc.Observation, error) { return slices.Clone(observations), nil }
+		c.listWitnessed = func(backend.Backend, []string) ([]backendrpc.Observation, error) {
+			return slices.Clone(observations), nil
+		}
 		c.restartAllWithDisks(snapshots)
 		c.waitForCatchUp(5 * time.Second)
 		c.switchAllSlots(layout, source, backendrpc.ReplicaSet{0, 1, 2})
@@ -156,7 +162,7 @@ func TestSwitchOfTheMapsSlotCompletesAfterAPowerLoss(t *testing.T) {
 	}
 }
 
-func TestSourceOfTheMapsSlotAdvisesItsOwnAcceptLossWithoutWitnesses(t *testing.T) {
+func TestSourceOfTheMapsSlotNeedsItsOwnWaiverWithoutWitnesses(t *testing.T) {
 	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
 		c.commitMap("storage-0", "storage-1")
@@ -166,8 +172,12 @@ func TestSourceOfTheMapsSlotAdvisesItsOwnAcceptLossWithoutWitnesses(t *testing.T
 		c.waitForCatchUp(5 * time.Second)
 		c.switchAllSlots(layout, backendrpc.ReplicaSet{3, 4, 5}, backendrpc.ReplicaSet{0, 1, 2})
 		c.Sleep(3 * time.Second)
-		require.Contains(t, c.getStatus(3).SwitchRefusal, "(no answer: storage-0, storage-1); start those. To continue without their confirmation, start this backend server")
+		require.Contains(t, c.getStatus(3).SwitchRefusal, "run 'tenure witness waive storage-0 storage-1'")
 		require.Empty(t, c.getStatus(0).SwitchRefusal)
+		c.waiveWitnesses([]int{0, 1, 2, 3}, "storage-0", "storage-1")
+		c.Sleep(1100 * time.Millisecond)
+		require.Empty(t, c.getStatus(3).SwitchRefusal)
+		require.NotEmpty(t, c.getStatus(4).SwitchRefusal)
 	})
 }
 
@@ -182,12 +192,12 @@ func checkPowerLossDuringMapSwitch(c *testCluster, fault string) {
 	c.crashAllServers()
 	var localKeys []string
 	var localValue []byte
-	c.listWitnessed = func(switching backend.Backend) ([]backendrpc.Observation, error) {
+	c.listWitnessed = func(switching backend.Backend, waivedNames []string) ([]backendrpc.Observation, error) {
 		if listed, err := switching.List(controlPartition, "key/", keys[0], len(keys)); err == nil {
 			localKeys = listed
 			localValue, _, _ = switching.Get(controlPartition, keys[0], backend.GetOptions{})
 		}
-		return (&witness.Check{Endpoint: c.clientProcess.GetEndpoint(), Client: c.client}).ListObservations(switching)
+		return (&witness.Check{Endpoint: c.clientProcess.GetEndpoint(), Client: c.client}).ListObservations(switching, waivedNames)
 	}
 	if fault == "emptied" {
 		c.servers[1].disk = localstore.NewMemoryDisk()

@@ -220,16 +220,26 @@ func TestRunningClientUsesNoNewBootWhileMostWitnessesAreDown(t *testing.T) {
 	})
 }
 
-// Such a start takes --accept-loss, which must also cover the boots that the client checks later.
-func TestClientThatStartedWithoutMostWitnessesUsesNewBoots(t *testing.T) {
+// The started server has used only the snapshots' state. No witness has ever recorded for it.
+func TestClientThatStartedWithoutMostWitnessesUsesNoSnapshots(t *testing.T) {
 	t.Parallel()
-	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
-		f, _, _ := recordWriteAfterSnapshots(t, c)
-		f.addSilentWitness()
-		started, _, _ := f.startPublisher(t, c, "started")
-		requireValue(t, started, logPartition, "key", "key")
-		c.restartAllWithDisks(nil)
+	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
+		f, started, snapshots := recordWriteAfterSnapshotsBesideANewServer(t, c)
+		c.restartAllWithDisks(snapshots)
 		c.waitForCatchUp(time.Second)
-		requireValue(t, started, logPartition, "key", "key")
+		_, _, err := started.Get(logPartition, "key", backend.GetOptions{})
+		require.ErrorContains(t, err, "no answer: storage-0, storage-1")
+		f.startWitness(c, listedBootID+1, clustermap.Position{})
+		c.Sleep(3 * time.Second)
+		requireRefusal(t, started, logPartition, client.ErrRolledBack)
 	})
+}
+
+// recordWriteAfterSnapshotsBesideANewServer is recordWriteAfterSnapshots with two silent witnesses, and a client that has never reached one.
+func recordWriteAfterSnapshotsBesideANewServer(t *testing.T, c *testCluster) (*witnessFixture, *client.Client, map[int]*localstore.MemoryDisk) {
+	c.BlockLink("idle", witnessName)
+	f, started, snapshots := recordWriteAfterSnapshots(t, c)
+	c.UnblockLink("idle", witnessName)
+	f.addSilentWitness()
+	return f, started, snapshots
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 )
 
-var errNotConfirmed = errors.New("nothing was changed; pass --yes to confirm the removal")
+var errNotConfirmed = errors.New("nothing was changed; pass --yes to confirm")
 
 // addConfirmationFlag adds --yes. Its result prints removal, which says how many existing objects
 // the command removes, and returns nil only if the flag or an answer on the terminal confirms that.

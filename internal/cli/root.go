@@ -72,6 +72,7 @@ func newRootCommand(version string) *cobra.Command {
 		newLocateCommand(),
 		newDrainCommand(),
 		newExcludeCommand(),
+		newWitnessCommand(),
 		newFsckCommand(),
 		newKeyCommand(),
 		newRuleCommand(),

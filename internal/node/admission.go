@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/identity"
 	"tenure/internal/cluster/witness"
 	"tenure/internal/node/admin"
@@ -71,38 +70,18 @@ func (p *process) startMetadataAfterAdmission(ctx context.Context) service {
 	getClient := sync.OnceValue(func() *admin.Client { return p.newAdminClient(role.StartFollower(ctx, p.Environment, p.Options)) })
 	p.statusPage = admin.NewStatusPage(func() *admin.Status { return getClient().ReadStatus() })
 	return p.startAfterAdmission(func(reportDelay func(error)) error {
-		check := role.NewRollbackCheck(p.Environment, p.listOtherNodes(config.RoleMetadata), p.listOtherNodes(config.RoleStorage))
-		witnesses := p.newWitnessCheck()
-		check.CheckBackend = func() (bool, error) { return witnesses.AdoptObservations(p.arguments.AcceptLoss) }
-		commitLoss := check.CommitLoss
-		check.CommitLoss = func(abandoned []clustermap.Position) error {
-			if err := witnesses.AbandonSets(); err != nil {
-				return err
-			}
-			if err := commitLoss(abandoned); err != nil {
-				return err
-			}
-			return witnesses.RecordLosses()
-		}
-		check.AcceptsLoss, check.ReportDelay = p.arguments.AcceptLoss, func(reason error) {
-			p.BackendClient.ForgetObservations() // The next attempt may find other disks.
-			reportDelay(reason)
-		}
-		return check.Wait(ctx)
+		return role.WaitForCurrentBackend(ctx, p.Environment, p.Options, p.arguments.AcceptLoss, reportDelay)
 	}, func() (service, error) { return p.startMetadata(ctx), nil })
 }
 
-func (p *process) newWitnessCheck() *witness.Check {
-	return &witness.Check{
-		Endpoint: p.Endpoint, Client: p.BackendClient, Name: p.self.Name, RepairDelay: p.settings.Cluster.RepairDelay.GetValue(),
-		MetadataServers: p.listOtherNodes(config.RoleMetadata), StorageServers: p.listOtherNodes(config.RoleStorage),
-	}
+func (c *Connection) newWitnessCheck() *witness.Check {
+	return role.NewHistoryCheck(c.Environment, c.Options)
 }
 
-func (p *process) listOtherNodes(roles ...config.Role) (peers []rpc.Peer) {
+func (c *Connection) listOtherNodes(roles ...config.Role) (peers []rpc.Peer) {
 	for _, role := range roles {
-		for _, other := range p.settings.GetNodes(role) {
-			if other.Name != p.self.Name {
+		for _, other := range c.settings.GetNodes(role) {
+			if other.Name != c.Node.Name {
 				peers = append(peers, other.GetPeer())
 			}
 		}

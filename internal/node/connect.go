@@ -80,6 +80,7 @@ func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (co
 		Endpoint: endpoint, Backend: connection.BackendClient, BackendClient: connection.BackendClient, Logger: logger,
 		Node: clustermap.Node{Name: self.Name, Address: self.Address, Host: self.Host, Zone: self.Zone},
 	}
+	connection.MetadataServers, connection.StorageServers = connection.listOtherNodes(config.RoleMetadata), connection.listOtherNodes(config.RoleStorage)
 	if self.Role == config.RoleMetadata {
 		ordinal := slices.IndexFunc(settings.GetNodes(self.Role), func(node config.Node) bool { return node.Name == self.Name })
 		connection.BackendHints = connection.BackendClient.GetHints(max(0, ordinal))
@@ -154,10 +155,7 @@ func ConnectAdmin(ctx context.Context, settings *config.Config) (client *admin.C
 	connection.Options.ControllerClient.Operator = describeOperator()
 	ctx, cancel := context.WithCancel(ctx)
 	client = connection.newAdminClient(role.StartFollower(ctx, connection.Environment, connection.Options))
-	client.CheckBackend = func() error {
-		_, err := (&process{Connection: connection}).newWitnessCheck().AdoptObservations(false)
-		return err
-	}
+	client.CheckBackend = connection.newWitnessCheck().ConfirmBackend
 	client.Data = extent.NewClient(ctx, client.Endpoint, client.Watcher, connection.Options.Extent, client.Logger)
 	return client, func() {
 		cancel()

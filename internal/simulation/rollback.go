@@ -42,7 +42,7 @@ func (c *cluster) connectWitnesses(n *node, environment *role.Environment) {
 		for _, server := range c.listNodes(roleStorage) {
 			check.StorageServers = append(check.StorageServers, server.getPeer())
 		}
-		if _, err := check.AdoptObservations(false); err == nil {
+		if check.ConfirmBackend() == nil {
 			break
 		}
 		client.ForgetObservations()

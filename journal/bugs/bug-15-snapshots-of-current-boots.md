@@ -60,5 +60,5 @@ Between `8171fc8` and `cfc3d9e`, which include other fixes, creates/s fell from 
 With 24, this fix alone took them from 8,675, 6,681 and 4,595 to 2,735, 2,144 and 1,779. With 10% of the packets to the storage servers lost, the median was 319 ms against 22.
 Calling only a majority, or holding the next batch until a round ends, might lower that. Neither was tried.
 
-**A further open case.** A metadata server for which most witnesses have never recorded checks new boots without their quorum, since an operator may have started it with `--accept-loss`. One that started without that flag while they were down is exempt too.
-An independent model rolled the backend back under such a server, and 16 acknowledged keys got 404 and were created again, in 3 of 3 runs. Tying the exemption to the flag is left to try.
+**A further case, fixed.** A metadata server for which most witnesses had never recorded checked new boots without their quorum, since an operator may have started it with `--accept-loss`. One that started without that flag while they were down was exempt too.
+An independent model rolled the backend back under such a server, and 16 acknowledged keys got 404 and were created again, in 3 of 3 runs. The exemption is deleted, and [a waiver](../rollback-evidence.md#the-waiver) replaces it. `TestClientThatStartedWithoutMostWitnessesUsesNoSnapshots` failed before, on both models: the read of an acknowledged key succeeded on the snapshots.

@@ -1,4 +1,4 @@
-# Bug 274: an upgrade waits for dead storage servers that were repaired but not drained (open)
+# Bug 274: an upgrade waits for dead storage servers that were repaired but not drained (ends by a waiver)
 
 **Found by** an independent model, attacking the fixes of the witnesses.
 
@@ -24,6 +24,9 @@ Skipping the wait when no answering witness has a record would also skip it when
 
 **Workaround.** The upgrade steps drain dead storage servers first.
 
-**Test.** `TestUpgradeDoesNotWaitForRepairedStorageServers`, which is expected to fail. It runs the check of the witnesses on such a map.
+**Test.** `TestUpgradeNamesAWaiverOfRepairedStorageServers`. It runs the check of the witnesses on such a map.
 
 **Further triggers** are a raised `repair_delay`, and a server without volumes for which it has not passed: see [bug 344](bug-344-brief-failure-removes-a-witness.md).
+
+**Resolution.** The refusal stays, for the reason above. The status and the log now name `tenure witness waive` with the silent servers, which ends the wait without accepting any loss: see [the waiver](../rollback-evidence.md#the-waiver).
+`TestWaiverStartsAClusterWithoutItsRepairedWitnesses` shows that on real processes, and the two earlier tests now require the advice and its effect.

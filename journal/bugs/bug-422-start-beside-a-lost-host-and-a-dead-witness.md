@@ -1,4 +1,4 @@
-# Bug 422: a lost host and one dead witness keep a metadata server from starting (open)
+# Bug 422: a lost host and one dead witness keep a metadata server from starting (ends by a waiver)
 
 **Found by** an independent model, testing the fix of bugs 335 and 336. `43cfe07` shows it too.
 
@@ -10,4 +10,7 @@
 
 **Left to try.** Six witnesses, of which a commit awaits four and a start three, would cover this layout. Each commit would wait for one more server, and the records of an earlier release would lack that quorum.
 
-**Test.** `TestStartBesideALostHostAndOneDeadStorageServer`, which is expected to fail.
+**Test.** `TestStartBesideALostHostAndOneDeadStorageServer`.
+
+**Resolution.** The refusal stays, for the reason above. The status and the log now name `tenure witness waive` with the silent servers: see [the waiver](../rollback-evidence.md#the-waiver).
+`TestWaiverStartsAClusterBesideALostHostAndOneDeadStorageServer` shows that on real processes.

@@ -68,7 +68,8 @@ func listMessages() []codec {
 		&backendrpc.LayoutRequest{}, &backendrpc.ListRequest{}, &backendrpc.SpaceRequest{}, &backendrpc.WriteReply{},
 		&storagerpc.AppendReply{}, &storagerpc.CopyReply{}, &storagerpc.ReadLeaseRequest{}, &storagerpc.ReadReply{}, &storagerpc.StatusRequest{},
 		&clustermap.Deltas{}, &controllerrpc.ProbeReply{}, &controllerrpc.ShardLoads{}, &controllerrpc.Suspicion{},
-		&backendrpc.LineageRequest{}, &backendrpc.LineageReply{}, &backendrpc.AcceptLossRequest{}, &witness.Record{}, &witness.ExchangeRequest{}, &witness.ExchangeReply{},
+		&backendrpc.LineageRequest{}, &backendrpc.LineageReply{}, &backendrpc.WaiveRequest{},
+		&backendrpc.AcceptLossRequest{}, &witness.Record{}, &witness.ExchangeRequest{}, &witness.ExchangeReply{},
 		&backendrpc.ScrubPosition{}, &collector.Usage{}, &commitlog.Checkpoint{}, &usage.BucketSize{}, &usage.Histogram{}, &usage.Table{},
 		&admin.NodeReport{}, &admin.ProbeRequest{},
 	}

@@ -26,8 +26,8 @@ func init() {
 			setTest("internal/storage", "TestStoredReplicaIsNeverOpenedAsANewVolume"),
 		newMutant(24, "a corrupt identity is trusted", "node/datadir/datadir.go", " || !found.hasValidChecksum()", "").
 			setTest("internal/node/datadir", "TestNoFlippedBitChangesWhatTheDiskRecords"),
-		newMutant(24, "a disk of another creation stops the metadata servers", "cluster/identity/rollback.go", "published != nil && storage.creations[index]", "false && storage.creations[index]").
-			setTest("internal/cluster/identity", "TestMetadataServerStartsUnlessItsWitnessesContradictTheBackend"),
+		newMutant(24, "a disk of another creation stops the metadata servers", "cluster/rollback/check.go", "published != nil && disk.Creat", "false && disk.Creat").
+			setTest("internal/cluster/rollback", "TestMetadataServerStartsUnlessItsWitnessesContradictTheBackend"),
 		newMutant(32, "a refused disk stops the metadata servers", "controller/registration.go", "current.RefuseDisk(claim.DiskPosition)", "").
 			setTest("internal/controller", diskTest),
 		newMutant(23, "the disk of a lost volume is refused", "controller/registration.go", "return volume.Lost || ", "return ").

@@ -38,8 +38,8 @@ func init() {
 			setTest("internal/controller", "TestLogThatLacksAnOpenedShardIsNotSealed"),
 		newMutant(24, "a backend disk serves another creation", "cluster/identity/admission.go", "1 + backends.countMembers(own)", "1 + len(backends.joined)").
 			setTest("internal/cluster/identity", admissionTest),
-		newMutant(24, "a metadata server starts on a rolled-back backend", "cluster/identity/rollback.go", "return position.Version > proposed", "return false").
-			setTest("internal/cluster/identity", "TestMetadataServerWaitsForBackendThatCoversStorage"),
+		newMutant(24, "a metadata server starts on a rolled-back backend", "cluster/rollback/check.go", "node.Position.Version > proposed", "false").
+			setTest("internal/cluster/witness", "TestMetadataServerWaitsForBackendThatCoversStorage"),
 		newMutant(24, "every backend server draws a creation ID", "cluster/identity/admission.go", "return peer.Name < a.Name", "return false").
 			setTest("internal/cluster/identity", "TestNewClusterAgreesOnOneCreationDespiteRestarts"),
 	)

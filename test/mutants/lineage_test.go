@@ -13,17 +13,18 @@ func init() {
 	register(rollbackTest, newMutant(32, "an old disk stores a refused write", "backend/replication/handlers.go", "isSkipped := verified != backendrpc.BootIDs{} &&", "isSkipped := false &&"))
 	register("TestAcceptedLossEndsClientsThatHaveUsedTheLostWrites", newMutant(32, "an accepted loss ends no process", "backend/replication/recovery.go", "describeLoss(lineage.LossCount+1,", "describeLoss(lineage.LossCount,"))
 	register("TestClientRefusesTwoServersUntilTheyHaveMergedTheThird", newMutant(32, "new boots beside an excluded replica need no witness", history, "return new(observation.BootIDs)", "return nil"))
-	register("TestClientAsksTheWitnessesBeforeItUsesANewBoot", newMutant(32, "a new boot is checked without the witnesses", history, "if publish == nil {", "if publish == nil || true {"))
-	register("TestRestartedWitnessExposesSnapshotsToARunningClient", newMutant(32, "a new boot is checked without the saved records", history, "read != nil {", "read != nil && false {"))
+	register("TestClientAsksTheWitnessesBeforeItUsesANewBoot", newMutant(32, "a new boot is checked without the witnesses", history, "publish == nil && readEvidence == nil", "true"))
+	register("TestRestartedWitnessExposesSnapshotsToARunningClient", newMutant(32, "a new boot is checked without the saved records", history, "if readEvidence != nil {", "if false {"))
 	register("TestWriteToALaterSlotStaysObservedAfterTheEarlierSlotsHaveLeft", newMutant(32, "later boots replace an observation of a later epoch", "backend/backendrpc/lineage.go",
 		"o.Epoch < earlier.Epoch || ", ""))
 	register("TestRollbackOfASetThatWasCreatedAgainWithALowerLossCountIsRefused", newMutant(32, "an observation takes only its repliers' loss count", history,
 		"max(h.maxLossCount, left", "max(left"))
-	const records = "cluster/witness/records.go"
-	register("TestRunningMemberExposesSnapshotsToAnIdleOne", newMutant(32, "a new boot is checked without the other members", records, "p.drawOtherMembers(current))", "nil)"))
-	register("TestRunningClientUsesNoNewBootWhileMostWitnessesAreDown", newMutant(32, "silent witnesses confirm a new boot", records, "p.hasReachedMajorities.Load()", "false"))
-	registerMutants(newMutant(32, "a metadata server confirms boots that it has not used", "cluster/witness/quorum.go", " && !r.hasUnconfirmedBoots", "").
-		setTest("internal/cluster/witness", "TestRunningMetadataServerConfirmsOnlyTheBootsThatItHasUsed"))
+	const records, verdict = "cluster/witness/records.go", "cluster/rollback/check.go"
+	register("TestRunningMemberExposesSnapshotsToAnIdleOne", newMutant(32, "a new boot is checked without the other members", records, "(current, members...)", "(current)"))
+	register("TestRunningClientUsesNoNewBootWhileMostWitnessesAreDown", newMutant(32, "silent witnesses confirm a new boot", verdict,
+		"&& evidence.checkQuorums(nil) != nil", "&& false"))
+	registerMutants(newMutant(32, "a metadata server confirms boots that it has not used", verdict, "observation.BootIDs[replica.Position] != replica.BootID", "false").
+		setTest("internal/cluster/rollback", "TestRunningMetadataServerConfirmsOnlyTheBootsThatItHasUsed"))
 	register("TestDiskOfAnAbandonedHistoryIsNeverMerged", newMutant(32, "replicas merge two histories", "backend/replication/divergence.go", "return !isOrdered ||", "return false && !isOrdered ||"))
 	register("TestRandomRestoresNeverMixTwoHistories", newMutant(32, "an empty disk passes on the boots of two histories", "backend/replication/divergence.go",
 		"if r.isCaughtUp(membership) || r.hasRecorded(", "if true || r.hasRecorded("))
@@ -39,7 +40,7 @@ func init() {
 		"slot.SourceEpoch != 0", "false"))
 	register("TestTargetsImportNothingFromSourcesThatLackTheirOwnImport", newMutant(32, "an import reads sources that lack their own import", missedImport,
 		"isImporting := slot.Replicas == r.members &&", "isImporting :="))
-	register("TestSwitchOfTheMapsSlotCompletesAfterAPowerLoss", newMutant(32, "a source reads the map from targets that wait for it", "cluster/witness/check.go", "if !isLocalRead {", "if true {"))
+	register("TestSwitchOfTheMapsSlotCompletesAfterAPowerLoss", newMutant(32, "a source reads the map from targets that wait for it", "cluster/witness/check.go", "isLocalRead := !errors", "isLocalRead := false && !errors"))
 	register("TestClientAcceptsTheLossOfASourceThatServesNoSlot", newMutant(32, "an accepted loss omits the source of a switch", history, "slot.GetEpoch(set) != 0", "set == slot.Replicas"))
 	const evidence = "backend/replication/layoutevidence.go"
 	register("TestAbandonedServersPassOnNoLayoutDuringAStart", newMutant(32, "servers that joined later confirm their own layout", evidence, "if r.members[0] <=", "if true || r.members[0] <="))
@@ -61,11 +62,11 @@ func init() {
 		setTest("internal/cluster/witness", "TestCommitRecordsEveryReplicaSetThatHasChanged"))
 	registerMutants(newMutant(32, "a brief failure removes a witness", "cluster/witness/publisher.go", "listed.Downtime >= minDowntime", "true").
 		setTest("internal/cluster/witness", "TestFailedServerWithoutVolumesGetsCommitsUntilTheRepairDelay"))
-	registerMutants(newMutant(32, "failed witnesses alone confirm a start", "cluster/witness/quorum.go", "if r.checkWitnessQuorum() == nil {", "if false {").
+	registerMutants(newMutant(32, "failed witnesses alone confirm a start", "cluster/witness/quorum.go", ", listNodes(l.withoutFailed)", "").
 		setTest("internal/cluster/witness", "TestStartCountsFailedServersThatMayHaveReturned"))
-	registerMutants(newMutant(32, "a start never counts a failed witness", "cluster/witness/quorum.go", "if r.checkWitnessQuorum() == nil {", "if true {").
+	registerMutants(newMutant(32, "a start never counts a failed witness", "cluster/witness/quorum.go", "listNodes(l.active), ", "").
 		setTest("internal/cluster/witness", "TestStartCountsFailedServersThatMayHaveReturned"))
-	registerMutants(newMutant(32, "a commit awaits one list of witnesses", "cluster/witness/quorum.go", " && hasMajority(l.withoutFailed, isCounted)", "").
+	registerMutants(newMutant(32, "a commit awaits one list of witnesses", "cluster/witness/quorum.go", " && quorum.CountVotes(l.withoutFailed, isCounted).IsMajority()", "").
 		setTest("internal/cluster/witness", "TestCommitAwaitsEachListThatCanConfirmAStart"))
 	register("TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots", newMutant(24, "a snapshot of the current boot is no old disk", "backend/replication/progress.go", "return heard != nil &&", "return false && heard != nil &&"))
 }

@@ -85,6 +85,13 @@ type LineageRequest struct {
 type LineageReply struct {
 	BootID  uint64
 	Lineage Lineage
+	// WaivedWitnesses holds the Names of every WaiveRequest that the replier's process has received.
+	WaivedWitnesses []string
+}
+
+// WaiveRequest declares that the disk of the receiving process is current, so that its boots need no answer from the witnesses with Names (R32).
+type WaiveRequest struct {
+	Names []string
 }
 
 // AcceptLossRequest raises the Lineage.LossCount of Set.

@@ -2632,9 +2632,9 @@ func (z *Lineage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LineageReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "BootID"
-	o = append(o, 0x82, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = append(o, 0x83, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.BootID)
 	// string "Lineage"
 	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
@@ -2642,6 +2642,12 @@ func (z *LineageReply) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Lineage")
 		return
+	}
+	// string "WaivedWitnesses"
+	o = append(o, 0xaf, 0x57, 0x61, 0x69, 0x76, 0x65, 0x64, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.WaivedWitnesses)))
+	for za0001 := range z.WaivedWitnesses {
+		o = msgp.AppendString(o, z.WaivedWitnesses[za0001])
 	}
 	return
 }
@@ -2676,6 +2682,29 @@ func (z *LineageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lineage")
 				return
 			}
+		case "WaivedWitnesses":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WaivedWitnesses")
+				return
+			}
+			if zb0002 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.WaivedWitnesses) >= int(zb0002) {
+				z.WaivedWitnesses = (z.WaivedWitnesses)[:zb0002]
+			} else {
+				z.WaivedWitnesses = make([]string, zb0002)
+			}
+			for za0001 := range z.WaivedWitnesses {
+				z.WaivedWitnesses[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "WaivedWitnesses", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2690,7 +2719,10 @@ func (z *LineageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LineageReply) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 8 + z.Lineage.Msgsize()
+	s = 1 + 7 + msgp.Uint64Size + 8 + z.Lineage.Msgsize() + 16 + msgp.ArrayHeaderSize
+	for za0001 := range z.WaivedWitnesses {
+		s += msgp.StringPrefixSize + len(z.WaivedWitnesses[za0001])
+	}
 	return
 }
 
@@ -5043,6 +5075,81 @@ func (z *Status) Msgsize() (s int) {
 	s += 14 + msgp.ArrayHeaderSize
 	for za0007 := range z.ExcludedPeers {
 		s += msgp.StringPrefixSize + len(z.ExcludedPeers[za0007])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WaiveRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Names"
+	o = append(o, 0x81, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
+	for za0001 := range z.Names {
+		o = msgp.AppendString(o, z.Names[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WaiveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Names":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Names")
+				return
+			}
+			if zb0002 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Names) >= int(zb0002) {
+				z.Names = (z.Names)[:zb0002]
+			} else {
+				z.Names = make([]string, zb0002)
+			}
+			for za0001 := range z.Names {
+				z.Names[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Names", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WaiveRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Names {
+		s += msgp.StringPrefixSize + len(z.Names[za0001])
 	}
 	return
 }

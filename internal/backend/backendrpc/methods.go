@@ -30,6 +30,8 @@ var (
 	AcceptLoss = rpc.NewMethod[AcceptLossRequest, rpc.Empty]("backend.accept_loss", rpc.LaneInteractive)
 	// AbandonSet is AcceptLoss for a replica set that has no slots. Every set of the server inherits the count.
 	AbandonSet = rpc.NewMethod[AcceptLossRequest, rpc.Empty]("backend.abandon_set", rpc.LaneInteractive)
+	// WaiveWitnesses lasts until the receiving process ends.
+	WaiveWitnesses = rpc.NewMethod[WaiveRequest, rpc.Empty]("backend.waive_witnesses", rpc.LaneInteractive)
 	// CheckExclusion returns the refusal that Exclude would, and changes nothing. A server of an earlier release lacks it.
 	CheckExclusion = rpc.NewMethod[ExcludeRequest, rpc.Empty]("backend.check_exclusion", rpc.LaneInteractive)
 )

@@ -79,8 +79,8 @@ type Client struct {
 	spaceReports [backend.SpaceExhausted]spaceReport
 	// publishObservations is set by SetPublisher.
 	publishObservations atomic.Pointer[func() bool]
-	// readSavedObservations is set by SetRecordReader.
-	readSavedObservations atomic.Pointer[func() ([]NodeObservations, error)]
+	// readEvidence is set by SetEvidenceReader.
+	readEvidence atomic.Pointer[EvidenceReader]
 
 	putCount, putBytes, getCount, listCount, deletedKeyCount, hedgeCount, failedCallCount atomic.Int64
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -59,6 +58,8 @@ type setHistory struct {
 	// lastRefusal has failed a call since the last quorum, or is nil.
 	lastRefusal *refusal
 	refusalTime time.Duration
+	// lastQuorumBootIDs has the two boots of the last quorum, and 0 at the third position.
+	lastQuorumBootIDs backendrpc.BootIDs
 	// witnessedBootIDs are those of the last quorum for which no call needs to wait for the witnesses.
 	witnessedBootIDs backendrpc.BootIDs
 }
@@ -156,49 +157,26 @@ func (c *Client) verifyBoot(h *setHistory, position int, bootIDs backendrpc.Boot
 	if isVerified || isFetching {
 		return
 	}
-	publish := c.publishObservations.Load()
-	if publish == nil {
-		c.fetchLineage(h, position, bootIDs, peer, nil, nil)
+	publish, readEvidence := c.publishObservations.Load(), c.GetEvidenceReader()
+	if publish == nil && readEvidence == nil {
+		c.fetchLineage(h, position, bootIDs, peer, nil)
 		return
 	}
 	// The boot may lack a write that only another process has seen, and that the witnesses have recorded since the last exchange.
 	c.endpoint.Runtime.Go(func() {
-		(*publish)()
-		var saved []NodeObservations
-		var readErr error
-		if read := c.readSavedObservations.Load(); read != nil {
-			saved, readErr = (*read)()
+		if publish != nil {
+			(*publish)()
 		}
-		if h.hasRecordedQuorum(saved, position, bootID) {
-			readErr = nil // The witnesses may have new addresses, in a map that only this boot can return.
+		var checkBoot func(*ReplicaState) error
+		if readEvidence != nil {
+			checkBoot = readEvidence()
 		}
-		c.fetchLineage(h, position, bootIDs, peer, saved, readErr)
+		c.fetchLineage(h, position, bootIDs, peer, checkBoot)
 	})
 }
 
-// checkSavedLocked returns an error that names the first node of saved with an observation that the boot at position lacks.
-func (h *setHistory) checkSavedLocked(saved []NodeObservations, position int, reply *backendrpc.LineageReply) error {
-	for _, record := range saved {
-		if slices.ContainsFunc(record.Observations, func(observation backendrpc.Observation) bool {
-			return observation.Set == h.set && observation.IsValid() && h.lacksUnacceptedWritesLocked(&observation, position, reply.BootID, &reply.Lineage)
-		}) {
-			return fmt.Errorf("%w. %s has recorded those writes; if it has missed a restore, stop it instead", ErrRolledBack, record.NodeName)
-		}
-	}
-	return nil
-}
-
-// hasRecordedQuorum reports whether a confirmed record of saved has a quorum with the boot at position.
-func (h *setHistory) hasRecordedQuorum(saved []NodeObservations, position int, bootID uint64) bool {
-	return slices.ContainsFunc(saved, func(record NodeObservations) bool {
-		return record.IsConfirmed && slices.ContainsFunc(record.Observations, func(observation backendrpc.Observation) bool {
-			return observation.Set == h.set && observation.OmittedPosition != position && observation.BootIDs[position] == bootID
-		})
-	})
-}
-
-// fetchLineage checks the boot at position of bootIDs against its lineage, and passes the result to its waiters. It never blocks.
-func (c *Client) fetchLineage(h *setHistory, position int, bootIDs backendrpc.BootIDs, peer rpc.Peer, saved []NodeObservations, readErr error) {
+// fetchLineage checks the boot at position of bootIDs against its lineage, with checkBoot unless that is nil, and passes the result to its waiters. It never blocks.
+func (c *Client) fetchLineage(h *setHistory, position int, bootIDs backendrpc.BootIDs, peer rpc.Peer, checkBoot func(*ReplicaState) error) {
 	bootID := bootIDs[position]
 	request := &backendrpc.LineageRequest{Route: backendrpc.PeerRoute{Set: h.set, BootID: bootID}}
 	backendrpc.GetLineage.Send(c.endpoint, peer, c.options.Timeout/lineageTimeoutDivisor, request, func(reply *backendrpc.LineageReply, err error) {
@@ -207,15 +185,20 @@ func (c *Client) fetchLineage(h *setHistory, position int, bootIDs backendrpc.Bo
 			if slices.ContainsFunc(h.own, func(own backendrpc.Observation) bool {
 				return reply.Lineage.LossCount > own.LossCount && h.lacksWritesLocked(&own, position, bootID, &reply.Lineage)
 			}) {
-				readErr = nil // checkBootLocked returns ErrLossAccepted, which needs no witness, and for which they exit too.
+				checkBoot = nil // checkBootLocked returns ErrLossAccepted, which needs no witness, and for which they exit too.
 			}
-			// After a failure the lineage is not cached, since checkBootLocked would accept it without saved.
-			if err = cmp.Or(h.checkSavedLocked(saved, position, reply), readErr); err == nil {
+			if checkBoot != nil {
+				err = checkBoot(&ReplicaState{ServerName: peer.Name, Set: h.set, Position: position, FirstEpoch: h.firstEpoch, LineageReply: *reply})
+			}
+			// After a failure the lineage is not cached, since checkBootLocked would accept it without the evidence.
+			if err == nil {
 				h.lineages[position] = *reply
-				err = h.checkBootLocked(position, bootID)
+				if err = h.checkBootLocked(position, bootID); err != nil {
+					err = fmt.Errorf("backend server %s: %w", peer.Name, err)
+				}
 			}
 			if err != nil {
-				err = &refusal{error: fmt.Errorf("backend server %s: %w", peer.Name, err), bootIDs: bootIDs}
+				err = &refusal{error: err, bootIDs: bootIDs}
 			}
 		}
 		waiters := h.waiters[bootID]
@@ -244,7 +227,8 @@ func (h *setHistory) recordQuorum(epoch uint64, left origin, leftPosition int, r
 	observation.LossCount = h.maxLossCount
 	h.own = backendrpc.AddObservation(h.own, observation)
 	h.hasObservations.Store(true)
-	h.lastRefusal = nil
+	h.lastRefusal, h.lastQuorumBootIDs = nil, observation.BootIDs
+	h.lastQuorumBootIDs[omitted] = 0
 	third := backendrpc.Boot{ID: observation.BootIDs[omitted]}
 	h.joiningBootIDs[omitted].Store(third.GetRunID())
 	h.joiningBootIDs[leftPosition].Store(0)

@@ -23,14 +23,6 @@ type Refusal struct {
 	Err     error
 }
 
-// NodeObservations holds what another node has seen of the backend.
-type NodeObservations struct {
-	NodeName     string
-	Observations []backendrpc.Observation
-	// IsConfirmed means that these are the own quorums of a running metadata server that checks boots with the witnesses.
-	IsConfirmed bool
-}
-
 // visitHistories calls visit with the mutex of each setHistory.
 func (c *Client) visitHistories(visit func(h *setHistory)) {
 	c.directory.mutex.Lock()
@@ -90,20 +82,13 @@ func (c *Client) AdoptObservations(observations []backendrpc.Observation) {
 // ForgetObservations lets the Client follow any history. The process must not have acted on what it has read, or must check that by other means.
 func (c *Client) ForgetObservations() {
 	c.visitHistories(func(h *setHistory) {
-		h.own, h.adopted, h.maxLossCount, h.lastRefusal = nil, nil, 0, nil
+		h.own, h.adopted, h.maxLossCount, h.lastRefusal, h.lastQuorumBootIDs = nil, nil, 0, nil, backendrpc.BootIDs{}
 	})
 }
 
 // SetPublisher sets a function that stores ListObservations on other machines, adopts theirs, and blocks for a bounded time. It runs before the lineage of a new boot is checked.
 // A call also runs it before it returns the first quorum of new boots beside an excluded replica. While it returns false, the next call does so too.
 func (c *Client) SetPublisher(publish func() bool) { c.publishObservations.Store(&publish) }
-
-// SetRecordReader sets a function that runs after the publisher when a new boot is checked, blocks for a bounded time, and returns the observations of other nodes.
-// A boot that lacks one is refused. They are not adopted, since they may be of an abandoned history, which must not stop the verified boots.
-// If read also returns an error, no new boot is accepted.
-func (c *Client) SetRecordReader(read func() ([]NodeObservations, error)) {
-	c.readSavedObservations.Store(&read)
-}
 
 // GetRefusal returns a Refusal that has recently failed a call, or nil. It never blocks.
 func (c *Client) GetRefusal() (found *Refusal) {

@@ -41,7 +41,7 @@ type Dependencies struct {
 	// ListWitnessed returns the observations of enough witnesses, and may block. If it is nil, slots move without that check (R32).
 	// switching reads this server's replicas of the slots that are switching away from it, which no client can read before their import.
 	// It returns backendrpc.ErrTopologyMismatch for any other slot.
-	ListWitnessed func(switching backend.Backend) ([]backendrpc.Observation, error)
+	ListWitnessed func(switching backend.Backend, waivedNames []string) ([]backendrpc.Observation, error)
 }
 
 // Server holds one server's replicas.
@@ -77,11 +77,12 @@ type Server struct {
 	// startCommitCounts is what the disk had when this process started.
 	startCommitCounts backendrpc.CommitCounts
 	// witnessed is nil until a call of listWitnessed has succeeded.
-	listWitnessed      func(switching backend.Backend) ([]backendrpc.Observation, error)
+	listWitnessed      func(switching backend.Backend, waivedNames []string) ([]backendrpc.Observation, error)
 	witnessed          atomic.Pointer[[]backendrpc.Observation]
 	isReadingWitnesses atomic.Bool
 	// witnessErr is nil until a call of listWitnessed has failed.
 	witnessErr atomic.Pointer[error]
+	waiver     waiver
 	// These end the waits of their goroutines.
 	layoutWake, copyWake, importWake sched.Signal
 
@@ -127,6 +128,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	s.registerPeerHandlers()
 	s.registerLayoutHandlers()
 	s.registerLineageHandlers()
+	backendrpc.WaiveWitnesses.Handle(s.endpoint, s.handleWaiveWitnesses)
 	backendrpc.Exclude.Handle(s.endpoint, s.handleExclude)
 	backendrpc.CheckExclusion.Handle(s.endpoint, s.handleCheckExclusion)
 	runtime.Go(s.waitForFirstLayout)

@@ -97,7 +97,7 @@ func (s *Server) requestWitnessed() {
 		return
 	}
 	s.endpoint.Runtime.Go(func() {
-		if observations, err := s.listWitnessed(switchingReader{s}); err != nil {
+		if observations, err := s.listWitnessed(switchingReader{s}, s.waiver.listNames()); err != nil {
 			s.witnessErr.Store(&err)
 			s.logger.Warn("no slot can leave this server yet", "reason", err)
 		} else if s.witnessed.Swap(&observations) != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/quorum"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -81,7 +82,7 @@ func (a *Admission) Wait(ctx context.Context) error {
 	}
 	create.Handle(a.Endpoint, func(*rpc.Empty) (*rpc.Empty, error) { return &rpc.Empty{}, joinCreation(true) })
 	wasEmpty := !a.Store.GetDisk().Joined
-	for interval := minPollInterval; ctx.Err() == nil; interval = min(2*interval, maxPollInterval) {
+	for attemptCount := 0; ctx.Err() == nil; attemptCount++ {
 		var err error
 		if !wasEmpty {
 			if err = checkCreation(a.Store.GetDisk().CreationID, pollNodes(a.Endpoint, a.BackendServers)); err == nil || errors.Is(err, ErrOtherCreation) {
@@ -93,14 +94,16 @@ func (a *Admission) Wait(ctx context.Context) error {
 			return err
 		}
 		a.ReportDelay(err)
-		waitForNextPoll(runtime, interval, len(a.BackendServers)+len(a.StorageServers)+len(a.StatelessNodes))
+		runtime.Sleep(GetPollInterval(attemptCount, len(a.BackendServers)+len(a.StorageServers)+len(a.StatelessNodes)))
 	}
 	return ctx.Err()
 }
 
-// waitForNextPoll limits one waiting server to one call in each pollIntervalPerNode, so that the polls of all do not grow with the square of the cluster.
-func waitForNextPoll(runtime sched.Runtime, interval time.Duration, nodeCount int) {
-	runtime.Sleep(max(interval, time.Duration(nodeCount)*pollIntervalPerNode))
+// GetPollInterval returns the delay after the attempt with the index attemptCount. It doubles up to maxPollInterval. It also limits one waiting
+// server to one call in each pollIntervalPerNode, so that the polls of all do not grow with the square of the cluster.
+func GetPollInterval(attemptCount, nodeCount int) time.Duration {
+	const maxDoublingCount = 16
+	return max(min(minPollInterval<<min(attemptCount, maxDoublingCount), maxPollInterval), time.Duration(nodeCount)*pollIntervalPerNode)
 }
 
 // pollResult groups the names of the polled nodes by their answers.
@@ -158,7 +161,7 @@ func checkCreation(own clustermap.CreationID, backends pollResult) error {
 	}
 	if ownCount < quorumSize {
 		return fmt.Errorf("waiting for another backend server with a disk of this cluster (empty data_dir: %s; no answer: %s; another creation of the cluster: %s)",
-			formatNames(backends.empty), formatNames(backends.silent), formatNames(backends.joined))
+			FormatNames(backends.empty), FormatNames(backends.silent), FormatNames(backends.joined))
 	}
 	return nil
 }
@@ -176,26 +179,27 @@ func (a *Admission) chooseCreation(mayCreate bool) (creation clustermap.Creation
 	switch {
 	case len(used) > 0 && memberCount == 0 && len(backends.silent) == 0:
 		err = fmt.Errorf("the data_dir of every backend server is empty, but %w on %s; mount the backend disks and restart the backend servers. "+
-			"To discard the cluster instead, stop every node and empty the data_dir of every storage server", ErrExists, formatNames(used))
+			"To discard the cluster instead, stop every node and empty the data_dir of every storage server", ErrExists, FormatNames(used))
 	case len(used) > 0:
 		err = fmt.Errorf("%w, but data_dir is empty, and only %d of the %d backend servers that are needed to refill it have their data (empty data_dir: %s; no answer: %s); "+
-			"start the others with their disks. If only one backend disk is left, start the empty servers with --accept-loss", ErrExists, memberCount, quorumSize, formatNames(backends.empty), formatNames(backends.silent))
+			"start the others with their disks. If only one backend disk is left, start the empty servers with --accept-loss", ErrExists, memberCount, quorumSize, FormatNames(backends.empty), FormatNames(backends.silent))
 	case memberCount == 0 && !mayCreate:
 		err = errors.New("data_dir is empty, and no node that answers has data; if the cluster is new, run 'tenure create', and otherwise mount the disks and restart the nodes")
-	case 2*len(storage.empty) <= len(a.StorageServers):
-		err = fmt.Errorf("data_dir is empty, so most storage servers must confirm that the cluster is new (no answer: %s)", formatNames(storage.silent))
+	case !quorum.Tally{Count: len(storage.empty), Total: len(a.StorageServers)}.IsMajority():
+		err = fmt.Errorf("data_dir is empty, so most storage servers must confirm that the cluster is new (no answer: %s)", FormatNames(storage.silent))
 	case memberCount > 0:
 		return creation, false, nil
 	// Only the server with the lowest name draws the ID, so that all agree on it.
 	case slices.ContainsFunc(a.BackendServers, func(peer rpc.Peer) bool { return peer.Name < a.Name }) || len(backends.silent) > 0:
-		err = fmt.Errorf("the cluster is new, and waits for its backend servers (no answer: %s)", formatNames(backends.silent))
+		err = fmt.Errorf("the cluster is new, and waits for its backend servers (no answer: %s)", FormatNames(backends.silent))
 	default:
 		return clustermap.CreationID(max(1, a.Endpoint.Runtime.Random())), true, nil
 	}
 	return 0, false, err
 }
 
-func formatNames(names []string) string {
+// FormatNames lists the first few of names for a message.
+func FormatNames(names []string) string {
 	switch {
 	case len(names) == 0:
 		return "none"

@@ -154,27 +154,3 @@ func TestNewClusterAgreesOnOneCreationDespiteRestarts(t *testing.T) {
 		}))
 	}
 }
-
-func TestMetadataServerWaitsForBackendThatCoversStorage(t *testing.T) {
-	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
-		storage, process := newServers(t, "storage-", "e11"), s.StartProcess("metadata")
-		require.NoError(t, storage[1].disk.SaveDisk(identity.Disk{Joined: true, MapVersion: 10}))
-		proposed, result := clustermap.Version(9), ""
-		check := &identity.RollbackCheck{
-			Endpoint: process.GetEndpoint(), StorageServers: listPeers(storage, nil),
-			ReadProposedVersion: func() (clustermap.Version, error) { return proposed, nil },
-			LoadMap:             func() (*clustermap.Map, error) { return &clustermap.Map{Version: 9}, nil },
-			ReportDelay:         func(reason error) { result = reason.Error() },
-		}
-		process.Go(func() { result = fmt.Sprint("returned ", check.Wait(t.Context())) })
-		storage[0].start(t, s, nil, storage, false)
-		s.Sleep(time.Second)
-		require.Contains(t, result, "waiting for a storage server")
-		storage[1].start(t, s, nil, storage, false)
-		s.Sleep(time.Second)
-		require.Contains(t, result, "they end at map version 9, and storage-1 has used version 10")
-		proposed = 10
-		s.Sleep(time.Second)
-		require.Equal(t, "returned <nil>", result)
-	}))
-}

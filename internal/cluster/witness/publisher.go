@@ -88,7 +88,7 @@ type Publisher struct {
 	wake     sched.Signal
 	// isDeclined means that the last round found no map, or only witnesses that cannot record yet.
 	isDeclined atomic.Bool
-	// hasReachedMajorities means that most witnesses have recorded a round. Until then, an operator may have started this server without them.
+	// hasReachedMajorities means that most witnesses have recorded a round. Until then, this server confirms no boot to a running member.
 	hasReachedMajorities atomic.Bool
 	// Rounds of exchanges are numbered from 1, and never overlap.
 	startedCount, finishedCount atomic.Uint64
@@ -125,7 +125,7 @@ func StartPublisher(ctx context.Context, dependencies PublisherDependencies) *Pu
 		}
 		return &Record{}, nil
 	})
-	p.Client.SetRecordReader(p.readSavedObservations)
+	p.installEvidenceReader()
 	p.Client.SetPublisher(p.waitForRound)
 	p.Endpoint.Runtime.Go(func() {
 		for ctx.Err() == nil {

@@ -12,29 +12,10 @@ import (
 
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cluster/clustermap"
-	"tenure/internal/platform/knownissue"
+	"tenure/internal/cluster/rollback"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/simulator"
 )
-
-func TestStartNeedsHalfOfTheWitnessesUnlessTheSilentOnesShareAHost(t *testing.T) {
-	t.Parallel()
-	for _, test := range []struct {
-		witnessCount      int
-		silentHosts       string
-		hasMetadataServer bool
-		mayStart          bool
-	}{
-		{0, "", false, true}, {2, "a", false, true}, {2, "ab", false, false}, {3, "a", false, true}, {3, "ab", false, false}, {3, "abc", true, true},
-		{4, "ab", false, true}, {4, "abc", false, false}, {5, "ab", false, true}, {5, "aaa", false, true}, {5, "aab", false, false},
-	} {
-		replies := replySummary{hasMetadataServer: test.hasMetadataServer, witnessCount: test.witnessCount}
-		for _, host := range test.silentHosts {
-			replies.silentWitnesses = append(replies.silentWitnesses, clustermap.Node{Host: string(host)})
-		}
-		require.Equal(t, test.mayStart, replies.checkWitnessQuorum() == nil, "%+v", test)
-	}
-}
 
 func TestNoZoneOfThreeHasMostWitnesses(t *testing.T) {
 	t.Parallel()
@@ -117,8 +98,8 @@ func TestStartCountsFailedServersThatMayHaveReturned(t *testing.T) {
 				getRecord.Handle(s.StartProcess(name).GetEndpoint(), func(*rpc.Empty) (*Record, error) { return &Record{}, nil })
 			}
 			check := &Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint(), RepairDelay: time.Minute}
-			replies := check.collectRecords(buildMapWithFailures(test.names, test.failedNames, test.downtime))
-			quorumErr = replies.checkWitnessQuorum()
+			current := buildMapWithFailures(test.names, test.failedNames, test.downtime)
+			quorumErr = checkQuorums(current, check.collectRecords(current))
 		}))
 		assert.Equal(t, test.mayStart, quorumErr == nil, "%+v", test)
 	}
@@ -129,17 +110,17 @@ func TestStartReadsTheRecordOfAServerThatBecameAWitnessLater(t *testing.T) {
 	t.Parallel()
 	expected := []backendrpc.Observation{{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}}
 	for _, isDraining := range []bool{false, true} {
-		var replies replySummary
+		var evidence *rollback.Evidence
+		current := buildMapWithFailures("abcdefghijkl", "", 0)
 		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 			for index, record := range []*Record{{}, {}, {}, {Observations: expected}} {
 				getRecord.Handle(s.StartProcess("abcl"[index:index+1]).GetEndpoint(), func(*rpc.Empty) (*Record, error) { return record, nil })
 			}
-			current := buildMapWithFailures("abcdefghijkl", "", 0)
 			current.FindStorageServer("l").Draining = isDraining
-			replies = (&Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint()}).collectRecords(current)
+			evidence = (&Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint()}).collectRecords(current)
 		}))
-		require.Equal(t, expected, replies.observations)
-		require.NoError(t, replies.checkWitnessQuorum(), "silent servers that are no witnesses block the start")
+		require.Equal(t, expected, evidence.ListObservations(current))
+		require.NoError(t, checkQuorums(current, evidence), "silent servers that are no witnesses block the start")
 	}
 }
 
@@ -150,13 +131,13 @@ func TestStartReadsTheRecordOfAServerThatIsLostOrAbsentInTheMap(t *testing.T) {
 	withLostServer := buildMapWithFailures("abcd", "", 0)
 	withLostServer.FindStorageServer("d").Lost = true
 	for _, current := range []*clustermap.Map{withLostServer, buildMapWithFailures("abc", "", 0)} {
-		var replies replySummary
+		var evidence *rollback.Evidence
 		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 			process := s.StartProcess("d")
 			getRecord.Handle(process.GetEndpoint(), func(*rpc.Empty) (*Record, error) { return &Record{Observations: expected}, nil })
-			replies = (&Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint(), StorageServers: []rpc.Peer{process.GetPeer()}}).collectRecords(current)
+			evidence = (&Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint(), StorageServers: []rpc.Peer{process.GetPeer()}}).collectRecords(current)
 		}))
-		assert.Equal(t, expected, replies.observations, "serverCount=%d", len(current.StorageServers))
+		assert.Equal(t, expected, evidence.ListObservations(current), "serverCount=%d", len(current.StorageServers))
 	}
 }
 
@@ -184,27 +165,23 @@ func TestStartAdoptsTheLatestRecordInAnyOrderOfServers(t *testing.T) {
 }
 
 // The map holds the downtime at which a server reached the earlier repair delay.
-func TestStartAfterALongerRepairDelayDoesNotWaitForRepairedServers(t *testing.T) {
+func TestStartAfterALongerRepairDelayNamesAWaiverOfRepairedServers(t *testing.T) {
 	t.Parallel()
-	var violation error
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		for name := range strings.SplitSeq("defgh", "") {
 			getRecord.Handle(s.StartProcess(name).GetEndpoint(), func(*rpc.Empty) (*Record, error) { return &Record{}, nil })
 		}
 		check := &Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint(), RepairDelay: time.Hour}
-		replies := check.collectRecords(buildMapWithFailures("abcdefgh", "abc", time.Minute))
-		violation = replies.checkWitnessQuorum()
+		current := buildMapWithFailures("abcdefgh", "abc", time.Minute)
+		requireWaiverEndsTheWait(t, current, check.collectRecords(current), "a", "b", "c")
 	}))
-	knownissue.Check(t, 274, violation)
 }
 
-func requireSavedObservations(t *testing.T, publisher *Publisher) (observations []backendrpc.Observation) {
-	saved, err := publisher.readSavedObservations()
-	require.NoError(t, err)
-	for _, record := range saved {
-		observations = append(observations, record.Observations...)
-	}
-	return observations
+func requireSavedObservations(t *testing.T, publisher *Publisher) []backendrpc.Observation {
+	current := publisher.Watcher.GetMap()
+	evidence := publisher.collectEvidence(current)
+	require.NoError(t, checkQuorums(current, evidence))
+	return evidence.ListObservations(current)
 }
 
 // The witnesses that answer first have been rolled back with the backend.
@@ -226,21 +203,4 @@ func TestSavedObservationsIncludeThoseOfTheSlowestWitness(t *testing.T) {
 		actual = requireSavedObservations(t, publisher)
 	}))
 	require.Equal(t, expected, actual)
-}
-
-// No witness answers. A metadata server that still waits for them must not confirm the disks to a starting one.
-func TestRunningMetadataServerConfirmsOnlyTheBootsThatItHasUsed(t *testing.T) {
-	t.Parallel()
-	used := backendrpc.Observation{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}
-	for bootIDs, mayStart := range map[backendrpc.BootIDs]bool{{2, 4, 6}: true, {2, 4, 8}: true, {8, 8, 6}: false, {2, 8, 6}: false} {
-		var quorumErr error
-		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
-			running := s.StartProcess("metadata-1")
-			getRecord.Handle(running.GetEndpoint(), func(*rpc.Empty) (*Record, error) { return &Record{Observations: []backendrpc.Observation{used}}, nil })
-			check := &Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint(), MetadataServers: []rpc.Peer{running.GetPeer()}}
-			replies := check.collectRecords(buildMapWithFailures("abc", "", 0), backendrpc.Observation{Set: used.Set, OmittedPosition: 2, BootIDs: bootIDs, Epoch: 1})
-			quorumErr = replies.checkWitnessQuorum()
-		}))
-		assert.Equal(t, mayStart, quorumErr == nil, "bootIDs=%v", bootIDs)
-	}
 }

@@ -1,63 +1,105 @@
 package witness
 
 import (
-	"fmt"
+	"cmp"
+	"errors"
 	"slices"
-	"time"
 
 	backendclient "tenure/internal/backend/client"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/rollback"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
 
-// This file reads the records with which a running metadata server checks a new backend boot (R32).
+// This file collects the evidence for a running metadata server, and passes it to rollback.CheckHistory (R32).
 
-// readSavedObservations returns the records on the witnesses' disks and those of some members, once all calls have ended: the first to answer may be rolled back too.
-// An exchange does not return those of a witness that has restarted, and that cannot register while the backend is down.
-// quorumErr means that too few witnesses have answered for a start.
-func (p *Publisher) readSavedObservations() (saved []backendclient.NodeObservations, quorumErr error) {
-	current := p.Watcher.GetMap()
-	if current == nil {
-		return nil, nil
-	}
-	listed := p.getWitnessList(current)
-	peers := slices.Concat(listed.peers, p.drawOtherMembers(current))
-	records := p.fetchRecords(peers, getRecord.Call)
-	hasAnswered := map[string]bool{}
-	for index, record := range records {
-		name := peers[index].Name
-		if hasAnswered[name] = record != nil; index < len(listed.peers) {
-			record = p.updateCachedRecord(name, record, current)
+var errNoMap = errors.New("the metadata server has no cluster map yet")
+
+// installEvidenceReader makes the Client check each new boot. The reader of the start check, if any, stays in use until the Watcher has a map.
+func (p *Publisher) installEvidenceReader() {
+	readAtStart := p.Client.GetEvidenceReader()
+	p.Client.SetEvidenceReader(func() func(*backendclient.ReplicaState) error {
+		current := p.Watcher.GetMap()
+		if current != nil {
+			return newBootCheck(current, p.collectEvidence(current))
+		} else if readAtStart != nil {
+			return readAtStart()
 		}
-		if record != nil && record.isCompatibleWith(current) {
-			saved = append(saved, backendclient.NodeObservations{NodeName: name, Observations: record.Observations})
-		}
-	}
-	var replies replySummary
-	replies.selectWitnesses(current, listed.witnessLists, hasAnswered)
-	if err := replies.checkWitnessQuorum(); err != nil && p.hasReachedMajorities.Load() {
-		members := slices.DeleteFunc(peers[len(listed.peers):], func(member rpc.Peer) bool { return !hasAnswered[member.Name] })
-		for index, record := range p.fetchRecords(members, getConfirmedRecord.Call) {
-			if record != nil && record.isCompatibleWith(current) {
-				saved = append(saved, backendclient.NodeObservations{NodeName: members[index].Name, Observations: record.Observations, IsConfirmed: true})
-			}
-		}
-		return saved, fmt.Errorf("%w, and restart the others", err)
-	}
-	return saved, nil
+		return newBootCheck(nil, &rollback.Evidence{})
+	})
 }
 
-// fetchRecords returns nil for a peer that does not answer.
-func (p *Publisher) fetchRecords(peers []rpc.Peer, call func(rpc.Endpoint, rpc.Peer, time.Duration, *rpc.Empty) (*Record, error)) []*Record {
+// VerifyBackend reads the witnesses again, and then fails unless every replica set holds what they have recorded. It needs their quorum or a waiver:
+// another member may have verified the boots before the last record was saved.
+func (p *Publisher) VerifyBackend() error {
+	current := p.Watcher.GetMap()
+	if current == nil {
+		return errNoMap
+	}
+	evidence := p.collectWitnessRecords(current)
+	if err := p.Client.ReadEveryReplicaSet(); err != nil {
+		return err
+	}
+	verdict, err := checkUsedReplicas(p.Client, &rollback.Local{Map: current}, evidence)
+	return cmp.Or(err, verdict.Err)
+}
+
+// collectEvidence adds the confirmations of other members if too few witnesses answer. The witnesses may have new addresses, in a map that only a new boot can return.
+func (p *Publisher) collectEvidence(current *clustermap.Map) *rollback.Evidence {
+	members := p.drawOtherMembers(current)
+	evidence := p.collectWitnessRecords(current, members...)
+	if awaitedNames, _ := evidence.ListAwaitedWitnesses(nil); awaitedNames != nil {
+		members = slices.DeleteFunc(members, func(member rpc.Peer) bool {
+			return !slices.ContainsFunc(evidence.Records, func(record rollback.Record) bool { return record.NodeName == member.Name })
+		})
+		addRecords(evidence, rollback.SourceVerifier, members, fetchRecords(p.relaying, getConfirmedRecord, members))
+	}
+	return evidence
+}
+
+// collectWitnessRecords returns the records on the witnesses' disks and those of members, once all calls have ended: the first to answer may be rolled back too.
+// An exchange does not return those of a witness that has restarted, and that cannot register while the backend is down.
+func (p *Publisher) collectWitnessRecords(current *clustermap.Map, members ...rpc.Peer) *rollback.Evidence {
+	listed := p.getWitnessList(current)
+	witnesses := listed.peers
+	evidence, records := listed.newEvidence(current), fetchRecords(p.relaying, getRecord, slices.Concat(witnesses, members))
+	addRecords(evidence, rollback.SourceStorage, witnesses, records[:len(witnesses)])
+	addRecords(evidence, rollback.SourceOther, members, records[len(witnesses):])
+	cached := make([]*Record, len(witnesses))
+	for index, peer := range witnesses {
+		if records[index] != nil {
+			p.cacheRecord(peer.Name, records[index], current)
+		} else if value, isCached := p.records.Load(peer.Name); isCached {
+			cached[index], _ = value.(*Record)
+		}
+	}
+	addRecords(evidence, rollback.SourceOther, witnesses, cached)
+	return evidence
+}
+
+// fetchRecords calls peers at once, and returns nil for one that does not answer.
+func fetchRecords(endpoint rpc.Endpoint, method rpc.Method[rpc.Empty, Record], peers []rpc.Peer) []*Record {
 	records := make([]*Record, len(peers))
-	_ = sched.RunParallel(p.Endpoint.Runtime, len(peers), len(peers), func(index int) error {
-		if record, err := call(p.relaying, peers[index], callTimeout, &rpc.Empty{}); err == nil {
+	_ = sched.RunParallel(endpoint.Runtime, len(peers), len(peers), func(index int) error {
+		if record, err := method.Call(endpoint, peers[index], callTimeout, &rpc.Empty{}); err == nil {
 			records[index] = record
 		}
 		return nil
 	})
 	return records
+}
+
+// addRecords adds those of records that are not nil. records is parallel to peers.
+func addRecords(evidence *rollback.Evidence, source rollback.Source, peers []rpc.Peer, records []*Record) {
+	for index, record := range records {
+		if record != nil {
+			evidence.Records = append(evidence.Records, rollback.Record{
+				NodeName: peers[index].Name, Source: source, CreationID: record.CreationID,
+				Position: record.Position, DiskPosition: record.DiskPosition, Observations: record.Observations,
+			})
+		}
+	}
 }
 
 // drawOtherMembers omits the silent members, each of which would delay a new boot by callTimeout.
@@ -69,19 +111,13 @@ func (p *Publisher) drawOtherMembers(current *clustermap.Map) []rpc.Peer {
 	})
 }
 
-// updateCachedRecord returns received, or the last record of the witness if received is nil. That of a disk whose term current lacks counts
-// only while its server answers, as at a start: the disk may have missed a restore, and no controller can refuse it without the backend.
-func (p *Publisher) updateCachedRecord(name string, received *Record, current *clustermap.Map) *Record {
-	if received == nil {
-		value, _ := p.records.Load(name)
-		cached, _ := value.(*Record)
-		return cached
-	}
+// cacheRecord omits the record of a disk whose term current lacks. That one counts only while its server answers, as at a start:
+// the disk may have missed a restore, and no controller can refuse it without the backend.
+func (p *Publisher) cacheRecord(name string, received *Record, current *clustermap.Map) {
 	isInKnownTerm := func(position clustermap.Position) bool {
 		return position.Version <= current.Version || position.TermID == current.GetPosition().TermID
 	}
 	if isInKnownTerm(received.Position) && isInKnownTerm(received.DiskPosition) {
 		p.records.Store(name, received)
 	}
-	return received
 }

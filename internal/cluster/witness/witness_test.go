@@ -13,7 +13,6 @@ import (
 	backendclient "tenure/internal/backend/client"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/envelope"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/simulator"
 )
@@ -195,9 +194,8 @@ func TestRefusedDiskIsNoWitnessWhateverTheTermOfItsRecord(t *testing.T) {
 }
 
 // The maps of earlier releases lack StorageServer.Failed, so a server that repair has replaced looks like a new, empty one.
-func TestUpgradeDoesNotWaitForRepairedStorageServers(t *testing.T) {
+func TestUpgradeNamesAWaiverOfRepairedStorageServers(t *testing.T) {
 	t.Parallel()
-	var violation error
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		upgraded := &clustermap.Map{}
 		for index, name := range []string{"storage-1", "storage-2", "storage-3", "storage-4", "storage-5", "storage-6"} {
@@ -206,10 +204,9 @@ func TestUpgradeDoesNotWaitForRepairedStorageServers(t *testing.T) {
 				getRecord.Handle(s.StartProcess(name).GetEndpoint(), func(*rpc.Empty) (*Record, error) { return &Record{}, nil })
 			}
 		}
-		replies := (&Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint()}).collectRecords(upgraded)
-		violation = replies.checkWitnessQuorum()
+		evidence := (&Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint()}).collectRecords(upgraded)
+		requireWaiverEndsTheWait(t, upgraded, evidence, "storage-1", "storage-2", "storage-3")
 	}))
-	knownissue.Check(t, 274, violation)
 }
 
 func TestFirstRequestAfterARestartKeepsOnlyARecordOfTheCurrentTerm(t *testing.T) {

@@ -44,6 +44,8 @@ type Environment struct {
 	// BackendClient is the client behind Backend, and WitnessStore the disk of a storage server. Without them a node keeps no observations for others (R32).
 	BackendClient *backendclient.Client
 	WitnessStore  witness.Store
+	// MetadataServers and StorageServers are the other nodes of the configuration.
+	MetadataServers, StorageServers []rpc.Peer
 	// Exit ends a process that has lost its name, or was refused it (R23), or whose history was abandoned (R32). It does not block.
 	Exit func(reason error)
 	// BackendHints and GetBusyTime are used by a metadata server. See controller.Dependencies for the second.

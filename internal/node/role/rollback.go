@@ -1,31 +1,32 @@
 package role
 
 import (
-	"errors"
+	"context"
 
 	"tenure/internal/cluster/clustermap"
-	"tenure/internal/cluster/identity"
 	"tenure/internal/cluster/mapstore"
-	"tenure/internal/platform/rpc"
+	"tenure/internal/cluster/witness"
 	"tenure/internal/storage/storagerpc"
 )
 
-// NewRollbackCheck returns the check that precedes StartMetadata. The caller sets ReportDelay.
-func NewRollbackCheck(environment Environment, metadataServers, storageServers []rpc.Peer) *identity.RollbackCheck {
-	runtime, store := environment.Endpoint.Runtime, environment.Backend
-	return &identity.RollbackCheck{
-		Endpoint: environment.Endpoint, MetadataServers: metadataServers, StorageServers: storageServers,
-		ReadProposedVersion: func() (clustermap.Version, error) { return mapstore.ReadProposedVersion(store) },
-		LoadMap: func() (*clustermap.Map, error) {
-			published, err := mapstore.LoadMap(runtime, store, nil)
-			if errors.Is(err, mapstore.ErrNoMap) {
-				err = nil
-			}
-			return published, err
-		},
-		CommitLoss: func(abandoned []clustermap.Position) error {
-			environment.Logger.Warn("giving up the writes that the backend disks lack, which may include some from the last seconds before the oldest disk; run 'tenure fsck' once the cluster serves")
-			return mapstore.CommitLoss(runtime, store, abandoned, storagerpc.FindVolumeHolders(environment.Endpoint, storageServers))
-		},
+// NewHistoryCheck returns the check with which a node notices a rollback of the backend (R32).
+func NewHistoryCheck(environment Environment, options Options) *witness.Check {
+	return &witness.Check{
+		Endpoint: environment.Endpoint, Client: environment.BackendClient, Name: environment.Node.Name, RepairDelay: options.Controller.RepairDelay,
+		MetadataServers: environment.MetadataServers, StorageServers: environment.StorageServers,
 	}
+}
+
+// WaitForCurrentBackend must return nil before StartMetadata. reportDelay receives the reason after each attempt that fails.
+func WaitForCurrentBackend(ctx context.Context, environment Environment, options Options, acceptsLoss bool, reportDelay func(reason error)) error {
+	check := NewHistoryCheck(environment, options)
+	if acceptsLoss {
+		check.AcceptLoss(func(abandoned []clustermap.Position) error {
+			environment.Logger.Warn("giving up the writes that the backend disks lack, which may include some from the last seconds before the oldest disk; " +
+				"run 'tenure fsck' once the cluster serves")
+			holders := storagerpc.FindVolumeHolders(environment.Endpoint, environment.StorageServers)
+			return mapstore.CommitLoss(environment.Endpoint.Runtime, environment.Backend, abandoned, holders)
+		})
+	}
+	return check.WaitForCurrentBackend(ctx, environment.Backend, reportDelay)
 }

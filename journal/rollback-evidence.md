@@ -1,0 +1,26 @@
+# One verdict on the evidence of a rollback
+
+**Problem.** A metadata server's start ran two checks, joined by replacing function fields: `identity.RollbackCheck` compared map versions, and `witness.Check` compared observations.
+A running server had a third copy of the rule, spread over the backend's client and the publisher, with two exceptions that cleared its error. One of those was the further case of [bug 15](bugs/bug-15-snapshots-of-current-boots.md).
+No model covered any of it, and the simulation ran a loop of its own.
+
+**Decision.** Package `witness` only collects. `rollback.CheckHistory(local, evidence)` is pure, and judges for a starting metadata server, a starting gateway, a command, a backend server whose slots move, and each new boot under a running server.
+A contradiction is tested before any quorum, so "no waiver overrides a witness that answers" follows from the order of two statements.
+
+To be judged by that function, a start now fetches the lineage of the two boots that it has read. That is two more calls for each attempt. Before, it compared them only by reading the map again, which it still does.
+
+## The waiver
+
+The exemption existed because `--accept-loss` could start a server without the witnesses, and that server then had to use later boots too. An operator needs some way out when most witnesses are lost (bugs 274 and 422).
+
+| Option | Verdict |
+|---|---|
+| Tie the exemption to a flag of the metadata server | The flag stays in unit files, and covers every later boot, snapshots included |
+| Store the waiver in the cluster map | No controller runs when it is needed, and a snapshot can contain it |
+| Send it to the waiting metadata servers, with the boot IDs | A server that starts or restarts later lacks it, and so do gateways, commands and the sources of a move |
+| **Keep it in the memory of each backend server, and return it with the lineage** | Chosen. It reaches every checker with the reply that it judges, and ends exactly when the disk could be exchanged. Nothing is stored, and nothing expires |
+
+A waived witness leaves its list. It does not count as an answer: with five silent witnesses, a waiver of three leaves two silent of two.
+
+A first design checked only the map's replica set at a start under a waiver. The client takes any boot of a set of which it has no observation, and only the silent witnesses may have one. So another set could have returned to snapshots after the waiver.
+Sending every first use of a set to the witnesses would close that too, but would stop new sets while most witnesses are down. Such a start now forms a quorum in every set instead.
