@@ -10,9 +10,9 @@ import (
 const mapPollInterval = 100 * time.Millisecond
 
 // FindAccessKey returns nil if the latest map has no key with the given ID. version is that of the map that has the key.
-func (g *Gateway) FindAccessKey(id string) (key *clustermap.AccessKey, version clustermap.Version, err error) {
+func (g *Gateway) FindAccessKey(id []byte) (key *clustermap.AccessKey, version clustermap.Version, err error) {
 	version, err = g.findPermission(func(current *clustermap.Map) bool {
-		key = current.FindAccessKey(id)
+		key = current.FindAccessKey(string(id))
 		return key != nil
 	})
 	return key, version, err

@@ -31,7 +31,7 @@ func TestAuthenticationWaitsForTheMapNoLongerThanTheHoldTime(t *testing.T) {
 	for outage, expected := range map[time.Duration]error{7 * time.Second: nil, 11 * time.Second: nil, time.Minute: object.ErrUnavailable} {
 		runFixture(t, func(f *fixture) {
 			startedAt := f.process.Now()
-			_, _, err := f.newGateway(stalledWatcher{f.watcher, f.process, startedAt + outage}).FindAccessKey("runner")
+			_, _, err := f.newGateway(stalledWatcher{f.watcher, f.process, startedAt + outage}).FindAccessKey([]byte("runner"))
 			require.ErrorIs(t, err, expected)
 			require.Less(t, f.process.Now()-startedAt, min(outage+time.Second, maxHoldTime))
 		})

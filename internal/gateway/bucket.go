@@ -26,7 +26,7 @@ func (g *Gateway) CreateBucket(caller object.Caller, name string) error {
 	} else if latest.FindBucketByName(name) != nil {
 		write.Details.Status = metadatarpc.StatusBucketExists
 	}
-	write.Object.Creator.ID = g.deriveRequestID(&object.Write{Caller: caller, Name: object.Name{Bucket: name}}, requestScope{operation: nameCreateBucket})
+	write.Object.Creator.ID = g.deriveRequestID(&object.Write{Caller: caller, Name: object.Name{Bucket: name}}, requestScope{operation: object.NameCreateBucket})
 	request := &metadatarpc.Request{Bucket: clustermap.NoBucket, Key: name, Write: write}
 	reply, err := g.router.Call(latest.GetShardID(request.Bucket, name), request, g.getHoldDeadline())
 	if err != nil {

@@ -21,7 +21,7 @@ var errDecided = fmt.Errorf("%w: the copy has an outcome, so its source is not r
 
 // CopyObject stores the current version of input.Source under another key, or under the same key.
 func (g *Gateway) CopyObject(input *object.CopyInput) (object.WriteResult, error) {
-	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPut, requestScope{operation: nameCopy}, 0)
+	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPut, requestScope{operation: object.NameCopy}, 0)
 	if err != nil {
 		return object.WriteResult{}, err
 	}
@@ -43,7 +43,7 @@ func (g *Gateway) CopyObject(input *object.CopyInput) (object.WriteResult, error
 
 // UploadPartCopy stores a range of the current version of input.Source as a part.
 func (g *Gateway) UploadPartCopy(input *object.PartCopyInput) (object.WriteResult, error) {
-	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPutPart, requestScope{operation: nameCopyPart, part: input.PartName}, 0)
+	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPutPart, requestScope{operation: object.NameCopyPart, part: input.PartName}, 0)
 	if err != nil {
 		return object.WriteResult{}, err
 	}

@@ -7,16 +7,10 @@ import (
 	"tenure/internal/object"
 )
 
-// operationNames has the S3 operations that write one key.
-var operationNames = map[string]operationName{
-	"PutObject": namePut, "CopyObject": nameCopy, "PatchObject": namePatch, "DeleteObject": nameDelete, "UploadPart": namePutPart, "UploadPartCopy": nameCopyPart,
-	"CreateMultipartUpload": nameCreateUpload, "CompleteMultipartUpload": nameCompleteUpload, "AbortMultipartUpload": nameAbortUpload,
-}
-
-// CheckOutcome returns input.Denial, which must be set, unless the request ID of input has an outcome for the named S3 operation.
+// CheckOutcome returns input.Denial, which must be set, unless the request ID of input has an outcome for operation.
 // So a sender without the permission is refused before its body is read, unless it may be retrying a decided write (R15).
-func (g *Gateway) CheckOutcome(input *object.Write, operation string, part object.PartName) error {
-	write, err := g.beginWrite(input, metadatarpc.OperationFindOutcome, requestScope{operation: operationNames[operation], part: part}, 0)
+func (g *Gateway) CheckOutcome(input *object.Write, operation object.OperationName, part object.PartName) error {
+	write, err := g.beginWrite(input, metadatarpc.OperationFindOutcome, requestScope{operation: operation, part: part}, 0)
 	if err != nil {
 		return err
 	}

@@ -87,7 +87,7 @@ type Statistics struct {
 	RecentRefusals []RefusalRate
 }
 
-// Gateway implements s3.Store. No answer depends on state that outlives a request.
+// Gateway implements api.Store. No answer depends on state that outlives a request.
 type Gateway struct {
 	buckets  BucketAdministrator
 	endpoint rpc.Endpoint

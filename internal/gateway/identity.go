@@ -11,27 +11,10 @@ import (
 	"tenure/internal/object"
 )
 
-// operationName is the part of a request ID's scope that names the S3 operation.
-type operationName string
-
-const (
-	namePut            operationName = "put"
-	nameCopy           operationName = "copy"
-	namePutPart        operationName = "put-part"
-	nameCopyPart       operationName = "copy-part"
-	namePatch          operationName = "patch"
-	nameDelete         operationName = "delete"
-	nameDeleteBatch    operationName = "delete-batch"
-	nameCreateUpload   operationName = "create-upload"
-	nameCompleteUpload operationName = "complete-upload"
-	nameAbortUpload    operationName = "abort-upload"
-	nameCreateBucket   operationName = "create-bucket"
-)
-
 // requestScope is what separates requests that carry one client ID, besides their access key, bucket and key.
 // The CRT transfer client sends one ID with every part of an upload.
 type requestScope struct {
-	operation operationName
+	operation object.OperationName
 	// part.UploadID is empty unless the operation names an upload, and part.PartNumber is 0 unless it names a part.
 	part object.PartName
 	// variantIndex is that of an object.BatchEntry.

@@ -13,7 +13,7 @@ import (
 // CreateUpload begins a multipart upload, whose completion input.Conditions apply to.
 // Upload IDs sort by the time of their creation.
 func (g *Gateway) CreateUpload(input *object.Write, attributes object.Attributes) (string, error) {
-	write, err := g.beginWrite(input, metadatarpc.OperationCreateUpload, requestScope{operation: nameCreateUpload}, 0)
+	write, err := g.beginWrite(input, metadatarpc.OperationCreateUpload, requestScope{operation: object.NameCreateUpload}, 0)
 	if err != nil {
 		return "", err
 	}
@@ -31,7 +31,7 @@ func (g *Gateway) CreateUpload(input *object.Write, attributes object.Attributes
 
 // UploadPart stores a part from a request body.
 func (g *Gateway) UploadPart(input *object.PartInput) (object.WriteResult, error) {
-	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPutPart, requestScope{operation: namePutPart, part: input.PartName}, input.Size)
+	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPutPart, requestScope{operation: object.NamePutPart, part: input.PartName}, input.Size)
 	if err != nil {
 		return object.WriteResult{}, err
 	}
@@ -66,7 +66,7 @@ func (g *Gateway) applyUploadAlgorithm(write *pendingWrite, input *object.PartIn
 
 // CompleteUpload joins the listed parts into an object, if the conditions hold at that moment.
 func (g *Gateway) CompleteUpload(input *object.CompleteInput) (object.WriteResult, error) {
-	scope := requestScope{operation: nameCompleteUpload, part: object.PartName{UploadID: input.UploadID}}
+	scope := requestScope{operation: object.NameCompleteUpload, part: object.PartName{UploadID: input.UploadID}}
 	write, err := g.beginWrite(&input.Write, metadatarpc.OperationCompleteUpload, scope, 0)
 	if err != nil {
 		return object.WriteResult{}, err
@@ -84,7 +84,7 @@ func (g *Gateway) CompleteUpload(input *object.CompleteInput) (object.WriteResul
 
 // AbortUpload removes an upload and its parts.
 func (g *Gateway) AbortUpload(input *object.Write, uploadID string) error {
-	write, err := g.beginWrite(input, metadatarpc.OperationAbortUpload, requestScope{operation: nameAbortUpload, part: object.PartName{UploadID: uploadID}}, 0)
+	write, err := g.beginWrite(input, metadatarpc.OperationAbortUpload, requestScope{operation: object.NameAbortUpload, part: object.PartName{UploadID: uploadID}}, 0)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 
 // PatchObject has the owner of the key apply a JSON Patch to its current version (R29).
 func (g *Gateway) PatchObject(input *object.PatchInput) (object.WriteResult, error) {
-	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPatch, requestScope{operation: namePatch}, int64(len(input.Patch)))
+	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPatch, requestScope{operation: object.NamePatch}, int64(len(input.Patch)))
 	if err != nil {
 		return object.WriteResult{}, err
 	}

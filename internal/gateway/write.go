@@ -22,7 +22,7 @@ func (g *Gateway) selectVolumeClass(write *pendingWrite) clustermap.VolumeClass 
 
 // PutObject stores an object from a request body.
 func (g *Gateway) PutObject(input *object.PutInput) (object.WriteResult, error) {
-	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPut, requestScope{operation: namePut}, input.Size)
+	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPut, requestScope{operation: object.NamePut}, input.Size)
 	if err != nil {
 		return object.WriteResult{}, err
 	}
@@ -166,9 +166,9 @@ func (g *Gateway) DeleteBatchEntry(input *object.Write, entry object.BatchEntry)
 }
 
 func (g *Gateway) deleteKey(input *object.Write, entry *object.BatchEntry) error {
-	scope, extension := requestScope{operation: nameDelete}, []byte(nil)
+	scope, extension := requestScope{operation: object.NameDelete}, []byte(nil)
 	if entry != nil {
-		scope, extension = requestScope{operation: nameDeleteBatch, variantIndex: entry.VariantIndex}, binary.AppendUvarint(nil, entry.Fingerprint)
+		scope, extension = requestScope{operation: object.NameDeleteBatch, variantIndex: entry.VariantIndex}, binary.AppendUvarint(nil, entry.Fingerprint)
 	}
 	write, err := g.beginWrite(input, metadatarpc.OperationDelete, scope, 0)
 	if err != nil {
@@ -176,7 +176,7 @@ func (g *Gateway) deleteKey(input *object.Write, entry *object.BatchEntry) error
 	}
 	defer write.permit.Release()
 	if entry != nil && write.mayBeRetry {
-		write.ensureDetails().Format1RequestID = g.deriveRequestID(input, requestScope{operation: nameDelete})
+		write.ensureDetails().Format1RequestID = g.deriveRequestID(input, requestScope{operation: object.NameDelete})
 	}
 	write.setFingerprint(computeFingerprint(input, nil, nil), extension)
 	if sent, isNormalized := restoreSentConditions(input); isNormalized {

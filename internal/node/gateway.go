@@ -68,16 +68,17 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 		options.TLS = &tls.Config{GetCertificate: gateway.keyPair.GetCertificate, MinVersion: tls.VersionTLS12}
 	}
 	p.fitMemoryLimit(&options)
-	options.RootAccessKeyID, options.RootSecretKey, options.ClusterSecret = settings.AccessKey, settings.SecretKey, []byte(p.settings.Cluster.Secret)
 	if gateway.accessLog, err = p.openAccessLog(); err != nil {
 		return nil, err
 	}
 	options.Domain, options.Region, options.ProxyTerminatesTLS, options.AccessLog = settings.Domain, settings.Region, settings.ProxyTerminatesTLS, gateway.accessLog
 	roleOptions := p.Options
 	roleOptions.Watcher.CheckFirstMap = p.newWitnessCheck().CheckFirstMap
+	roleOptions.API.RootAccessKeyID, roleOptions.API.RootSecretKey = settings.AccessKey, settings.SecretKey
+	roleOptions.API.ClusterSecret = []byte(p.settings.Cluster.Secret)
 	gateway.Gateway = role.StartGateway(ctx, p.Environment, roleOptions)
 	options.RecordRefusal = gateway.Store.RecordOwnRefusal
-	gateway.server = s3.NewServer(gateway.Store, p.loops, options, p.Logger)
+	gateway.server = s3.NewServer(gateway.API, p.loops, options, p.Logger)
 	gateway.traffic = startTrafficRecorder(ctx, p.Endpoint.Runtime, gateway.server, gateway.Store)
 	p.statusPage = admin.NewStatusPage(p.newAdminClient(gateway.Follower).ReadStatus)
 	go func() {

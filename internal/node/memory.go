@@ -47,7 +47,7 @@ func (p *process) fitMemoryLimit(options *s3.Options) {
 	limit, data := p.memoryLimit, &p.Options.Extent
 	data.CacheBytes = min(data.CacheBytes, limit/cacheShareDivisor)
 	options.FitConnections(int(limit / connectionShareDivisor / options.GetConnectionBytes()))
-	budgets := []*int64{&options.MaxBufferedBytes, &p.Options.Gateway.MaxReplaceBytes, &data.MemoryBytes}
+	budgets := []*int64{&p.Options.API.MaxBufferedBytes, &p.Options.Gateway.MaxReplaceBytes, &data.MemoryBytes}
 	var totalBytes int64
 	for _, budget := range budgets {
 		totalBytes += *budget

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"encoding/binary"
 	"encoding/hex"
@@ -10,6 +11,9 @@ import (
 	"io"
 	"time"
 
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/gateway/api"
+	"tenure/internal/gateway/sigv4"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
 	"tenure/internal/tools/history"
@@ -34,7 +38,7 @@ func isDefinite(err error) bool {
 			return true
 		}
 	}
-	return false
+	return isDenial(err)
 }
 
 // payload is a body that no other request sends.
@@ -92,7 +96,7 @@ func (w *workload) generateName(prefix string) string {
 }
 
 func (w *workload) newCaller() object.Caller {
-	return object.Caller{AccessKeyID: "client", IdempotencyKey: w.generateName("request-")}
+	return object.Caller{AccessKeyID: clientKeyID, IdempotencyKey: w.generateName("request-")}
 }
 
 func (w *workload) newPayload() *payload {
@@ -115,6 +119,8 @@ type client struct {
 	*workload
 	id           int
 	gatewayIndex int
+	// accessKeyID is clientKeyID if it is empty.
+	accessKeyID string
 	// pinnedGateway, if set, receives every attempt.
 	pinnedGateway *node
 }
@@ -123,15 +129,41 @@ type client struct {
 type request struct {
 	// operation is the template of the history's records. A request with no Kind is not recorded.
 	operation history.Operation
-	// execute may fill in the response fields of the record.
-	execute func(gateway *role.Gateway, record *history.Operation) error
+	// execute may fill in the response fields of the record. arrivedAt is the cluster time that gateway knew when the attempt was sent.
+	execute func(gateway *role.Gateway, arrivedAt clustermap.ClusterTime, record *history.Operation) error
 	// windowEnd is when P4 stops covering the request's attempts.
 	windowEnd time.Duration
 }
 
+func (c *client) getWindowEnd() time.Duration {
+	return c.Now() + time.Duration(float64(c.scenario.Options.Metadata.RetryWindow)/maxClockRate)
+}
+
+// newRequest returns a request that bypasses package api. It has no stamp, so it arrives only when its gateway reads it.
 func (c *client) newRequest(operation history.Operation, execute func(*role.Gateway, *history.Operation) error) *request {
-	window := time.Duration(float64(c.scenario.Options.Metadata.RetryWindow) / maxClockRate)
-	return &request{operation: operation, execute: execute, windowEnd: c.Now() + window}
+	created := &request{operation: operation, windowEnd: c.getWindowEnd()}
+	created.execute = func(gateway *role.Gateway, _ clustermap.ClusterTime, record *history.Operation) error {
+		if c.Now() > created.windowEnd {
+			return errNoResponse
+		}
+		return execute(gateway, record)
+	}
+	return created
+}
+
+// newAPIRequest returns a request that is authenticated, stamped and authorized as one of a front end is. Its ID is the RequestID of its operation.
+func (c *client) newAPIRequest(operation history.Operation, execute func(*api.Request, *history.Operation) error) *request {
+	keyID, created := cmp.Or(c.accessKeyID, clientKeyID), &request{operation: operation, windowEnd: c.getWindowEnd()}
+	created.execute = func(gateway *role.Gateway, arrivedAt clustermap.ClusterTime, record *history.Operation) error {
+		request := gateway.API.NewRequest()
+		request.ID, request.ArrivedAt = record.RequestID, arrivedAt
+		// No simulated key expires, so the time is irrelevant.
+		if err := request.AuthenticatePassword([]byte(keyID), []byte(sigv4.DeriveSecret(clusterSecret, keyID, secretSalt)), time.Time{}); err != nil {
+			return err
+		}
+		return execute(&request, record)
+	}
+	return created
 }
 
 // sendAttempt sends r once, and records the attempt.
@@ -147,13 +179,7 @@ func (c *client) sendAttempt(r *request) error {
 	record := r.operation
 	record.Client, record.Start = c.id, c.Now()
 	response := record
-	err := c.callGateway(gateways[gatewayIndex], c.scenario.ClientTimeout, func(gateway *role.Gateway) error {
-		// A request arrives when a gateway that knows the bucket reads it. A later arrival is outside P4.
-		if current := gateway.Watcher.GetMap(); current == nil || current.FindBucketByName(mainBucket) == nil || c.Now() > r.windowEnd {
-			return errNoResponse
-		}
-		return r.execute(gateway, &response)
-	})
+	err := c.deliverAttempt(r, gateways[gatewayIndex], &response)
 	switch {
 	case err == nil:
 		record, record.Outcome = response, history.OutcomeSuccess
@@ -176,6 +202,18 @@ func (c *client) sendAttempt(r *request) error {
 	return err
 }
 
+// deliverAttempt reaches only a gateway that knows the bucket, and only while P4 covers r. A paused gateway may read the attempt much later (R16).
+func (c *client) deliverAttempt(r *request, receiver *node, response *history.Operation) error {
+	if receiver.gateway == nil || c.Now() > r.windowEnd {
+		return errNoResponse
+	}
+	known := receiver.gateway.Watcher.GetMap()
+	if known == nil || known.FindBucketByName(mainBucket) == nil {
+		return errNoResponse
+	}
+	return c.callGateway(receiver, c.scenario.ClientTimeout, func(gateway *role.Gateway) error { return r.execute(gateway, known.ClusterTime, response) })
+}
+
 // sendUntilDefinite retries r while P4 covers it.
 func (c *client) sendUntilDefinite(r *request) error {
 	for {
@@ -189,7 +227,13 @@ func (c *client) sendUntilDefinite(r *request) error {
 	}
 }
 
-// sendUnrecorded retries a call that is not part of the history.
+// sendCall retries a call of package api that is not part of the history.
+func (c *client) sendCall(requestID string, call func(*api.Request) error) error {
+	execute := func(request *api.Request, _ *history.Operation) error { return call(request) }
+	return c.sendUntilDefinite(c.newAPIRequest(history.Operation{RequestID: requestID}, execute))
+}
+
+// sendUnrecorded is sendCall for an operator's change, or another call that bypasses package api.
 func (c *client) sendUnrecorded(call func(*role.Gateway) error) error {
 	return c.sendUntilDefinite(c.newRequest(history.Operation{}, func(gateway *role.Gateway, _ *history.Operation) error { return call(gateway) }))
 }

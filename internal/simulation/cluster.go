@@ -181,6 +181,7 @@ func (c *cluster) startRole(n *node) (err error) {
 		n.storage = role.StartStorage(ctx, environment, n.device.Mount(c.newDiskHook(n)), n.device, options)
 		c.maps.followWatcher(n.name, n.storage.Watcher)
 	default:
+		options.API.ClusterSecret = clusterSecret
 		n.gateway = role.StartGateway(ctx, environment, options)
 		c.maps.followWatcher(n.name, n.gateway.Watcher)
 	}

@@ -3,7 +3,7 @@ package simulation
 import (
 	"fmt"
 
-	"tenure/internal/node/role"
+	"tenure/internal/gateway/api"
 	"tenure/internal/object"
 	"tenure/internal/tools/history"
 )
@@ -12,8 +12,8 @@ import (
 func (c *client) putSource(body *payload) (source object.CopySource, isStored bool) {
 	write := object.Write{Caller: c.newCaller(), Name: getName(c.generateKey(sourcePrefix))}
 	operation := history.Operation{Kind: history.KindPut, Key: write.Key, RequestID: write.IdempotencyKey, Content: body.getContent()}
-	return object.CopySource{Name: write.Name}, c.sendUntilDefinite(c.newWriteRequest(operation, func(gateway *role.Gateway) (object.WriteResult, error) {
-		return gateway.Store.PutObject(body.newInput(write))
+	return object.CopySource{Name: write.Name}, c.sendUntilDefinite(c.newWriteRequest(operation, func(request *api.Request) (object.WriteResult, error) {
+		return request.PutObject(body.newInput(write))
 	})) == nil
 }
 
@@ -26,8 +26,8 @@ func (c *client) sendCopy(key string) {
 	}
 	write, operation := c.newPut(key, body)
 	operation.API = history.APICopyObject
-	r := c.newWriteRequest(operation, func(gateway *role.Gateway) (object.WriteResult, error) {
-		return gateway.Store.CopyObject(&object.CopyInput{Write: write, Source: source, Headers: deriveHeaders(key, body.getContent()), KeepSourceHeaders: len(key) == len(source.Key)})
+	r := c.newWriteRequest(operation, func(request *api.Request) (object.WriteResult, error) {
+		return request.CopyObject(&object.CopyInput{Write: write, Source: source, Headers: deriveHeaders(key, body.getContent()), KeepSourceHeaders: len(key) == len(source.Key)})
 	})
 	if isDefinite(c.sendUntilDefinite(r)) {
 		c.sendDelete(c.newCaller(), source.Key, false)
@@ -53,7 +53,7 @@ func (c *client) sendSelfCopy(key string) {
 		})
 	}
 	operation := history.Operation{Kind: history.KindSelfCopy, API: history.APICopyObject, Key: key, RequestID: input.IdempotencyKey}
-	if c.sendWrite(c.newWriteRequest(operation, func(gateway *role.Gateway) (object.WriteResult, error) { return gateway.Store.CopyObject(&input) })) == nil {
+	if c.sendWrite(c.newWriteRequest(operation, func(request *api.Request) (object.WriteResult, error) { return request.CopyObject(new(input)) })) == nil {
 		c.CountFault("reached: self-copy")
 	}
 }
@@ -74,19 +74,19 @@ func (c *client) sendMultipartUpload(key string) {
 	}
 	c.Sleep(c.DrawSkewedDuration(4 * c.scenario.MaxThinkTime))
 	parts := []object.CompletedPart{{Number: 1, ETag: body.getContent()}}
-	err := c.sendWrite(c.newWriteRequest(operation, func(gateway *role.Gateway) (object.WriteResult, error) {
-		return gateway.Store.CompleteUpload(&object.CompleteInput{Write: completion, UploadID: uploadID, Parts: parts})
+	err := c.sendWrite(c.newWriteRequest(operation, func(request *api.Request) (object.WriteResult, error) {
+		return request.CompleteUpload(&object.CompleteInput{Write: completion, UploadID: uploadID, Parts: parts})
 	}))
 	if err != nil && isDefinite(err) {
-		c.expectResult("AbortUpload after a refused completion", c.sendUnrecorded(func(gateway *role.Gateway) error {
-			return gateway.Store.AbortUpload(&object.Write{Caller: creation.Caller, Name: creation.Name}, uploadID)
+		c.expectResult("AbortUpload after a refused completion", c.sendCall(creation.IdempotencyKey, func(request *api.Request) error {
+			return request.AbortUpload(&object.Write{Name: creation.Name}, uploadID)
 		}), nil)
 	}
 }
 
 func (c *client) createUpload(creation object.Write, body *payload) (uploadID string, isCreated bool) {
-	isCreated = c.expectResult("CreateUpload", c.sendUnrecorded(func(gateway *role.Gateway) error {
-		created, err := gateway.Store.CreateUpload(&creation, object.Attributes{Headers: deriveHeaders(creation.Key, body.getContent())})
+	isCreated = c.expectResult("CreateUpload", c.sendCall(creation.IdempotencyKey, func(request *api.Request) error {
+		created, err := request.CreateUpload(new(creation), object.Attributes{Headers: deriveHeaders(creation.Key, body.getContent())})
 		if err == nil && uploadID != "" && created != uploadID {
 			c.Fail(fmt.Errorf("P4: one CreateUpload request returned the upload IDs %s and %s", uploadID, created))
 		} else if err == nil {
@@ -102,14 +102,14 @@ func (c *client) sendPart(key, uploadID string, body *payload) (isStored bool) {
 	write, name := object.Write{Caller: c.newCaller(), Name: getName(key)}, object.PartName{UploadID: uploadID, PartNumber: 1}
 	if c.DrawChance(0.2) {
 		source, isStored := c.putSource(body)
-		return isStored && c.expectResult("UploadPartCopy", c.sendUnrecorded(func(gateway *role.Gateway) error {
-			_, err := gateway.Store.UploadPartCopy(&object.PartCopyInput{Write: write, PartName: name, Source: source})
+		return isStored && c.expectResult("UploadPartCopy", c.sendCall(write.IdempotencyKey, func(request *api.Request) error {
+			_, err := request.UploadPartCopy(&object.PartCopyInput{Write: write, PartName: name, Source: source})
 			return err
 		}), nil)
 	}
-	return c.expectResult("UploadPart", c.sendUnrecorded(func(gateway *role.Gateway) error {
+	return c.expectResult("UploadPart", c.sendCall(write.IdempotencyKey, func(request *api.Request) error {
 		input := body.newInput(write)
-		_, err := gateway.Store.UploadPart(&object.PartInput{Write: write, PartName: name, Body: input.Body, Size: input.Size})
+		_, err := request.UploadPart(&object.PartInput{Write: write, PartName: name, Body: input.Body, Size: input.Size})
 		return err
 	}), nil)
 }

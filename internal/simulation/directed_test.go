@@ -147,7 +147,7 @@ func TestStaleGatewayAcceptsNoDeletedAccessKey(t *testing.T) {
 			s.Sleep(2 * scenario.Options.Watcher.PollInterval)
 			var key *clustermap.AccessKey
 			require.NoError(t, c.callGateway(stale, 2*faultDuration, func(gateway *role.Gateway) (err error) {
-				key, _, err = gateway.Store.FindAccessKey("key")
+				key, _, err = gateway.Store.FindAccessKey([]byte("key"))
 				return err
 			}), name)
 			if key != nil {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tenure/internal/node/role"
+	"tenure/internal/gateway/api"
 	"tenure/internal/object"
 	"tenure/internal/simulation/simulator"
 	"tenure/internal/tools/history"
@@ -56,7 +56,7 @@ func (c *cluster) overloadRole(n *node) func() {
 		return nil
 	}
 	c.isFlooded = true
-	restore, sent := c.limitCPU(n.role), &flood{workload: c.clients, accessKeyID: "flood"}
+	restore, sent := c.limitCPU(n.role), &flood{workload: c.clients, accessKeyID: floodKeyID}
 	isHealed, end := false, c.Now()+maxFloodDuration
 	c.clients.startTask(func() {
 		sent.offerLoad(floodRate*float64(len(c.listNodes(n.role))), func() bool { return isHealed || c.Now() >= end })
@@ -110,10 +110,10 @@ func (f *flood) offerLoad(ratePerSecond float64, isFinished func() bool) *floodR
 func (f *flood) sendRequest() error {
 	f.lastID++
 	sender := &client{workload: f.workload, id: floodClientID + int(f.lastID), gatewayIndex: f.GetRandom().IntN(f.scenario.GatewayCount)}
-	if len(f.keys) > 0 && f.DrawChance(floodReadShare) {
+	if sender.accessKeyID = f.accessKeyID; len(f.keys) > 0 && f.DrawChance(floodReadShare) {
 		name := getName(chooseOne(f.GetRandom(), f.keys...))
-		return sender.sendAttempt(sender.newRequest(history.Operation{Kind: history.KindHead, Key: name.Key}, func(gateway *role.Gateway, record *history.Operation) error {
-			version, err := gateway.Store.LookUpObject(object.LookupInput{Name: name, AccessKeyID: f.accessKeyID})
+		return sender.sendAttempt(sender.newAPIRequest(history.Operation{Kind: history.KindHead, Key: name.Key}, func(request *api.Request, record *history.Operation) error {
+			version, err := request.LookUpObject(name, api.LookupContent)
 			if err == nil {
 				record.ETag = version.ETag.String()
 			}
@@ -121,9 +121,9 @@ func (f *flood) sendRequest() error {
 		}))
 	}
 	body, write := f.newPayloadOfSize(1<<10), object.Write{Caller: f.newCaller(), Name: getName(f.generateName(floodPrefix))}
-	write.AccessKeyID, write.Conditions.IfNoneMatch, f.keys = f.accessKeyID, "*", append(f.keys, write.Key)
+	write.Conditions.IfNoneMatch, f.keys = "*", append(f.keys, write.Key)
 	operation := history.Operation{Kind: history.KindPutIfAbsent, Key: write.Key, RequestID: write.IdempotencyKey, Content: body.getContent()}
-	return sender.sendAttempt(sender.newWriteRequest(operation, func(gateway *role.Gateway) (object.WriteResult, error) {
-		return gateway.Store.PutObject(body.newInput(write))
+	return sender.sendAttempt(sender.newWriteRequest(operation, func(request *api.Request) (object.WriteResult, error) {
+		return request.PutObject(body.newInput(write))
 	}))
 }

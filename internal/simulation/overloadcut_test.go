@@ -51,7 +51,7 @@ func runCutDuringOverload(t *testing.T, seed uint64, bottleneck roleName) []hist
 		for id, gateway := range c.listNodes(roleGateway) {
 			w.startPinnedClients(id, gateway)
 		}
-		restore, sent := c.limitCPU(bottleneck), &flood{workload: w, accessKeyID: "flood"}
+		restore, sent := c.limitCPU(bottleneck), &flood{workload: w, accessKeyID: floodKeyID}
 		w.startTask(func() { sent.offerLoad(3*floodRate, func() bool { return w.isStopping }) })
 		s.Sleep(8 * time.Second)
 		servers := c.listNodes(roleMetadata)

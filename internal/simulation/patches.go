@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"tenure/internal/node/role"
+	"tenure/internal/gateway/api"
 	"tenure/internal/object"
 	"tenure/internal/tools/history"
 )
@@ -53,8 +53,8 @@ func (c *patchClient) putDocument() {
 	body.digest = md5.Sum(body.data)
 	write, operation := c.newPut(documentKey, body)
 	operation.Content = element
-	_ = c.sendElement(operation, func(gateway *role.Gateway) (object.WriteResult, error) {
-		return gateway.Store.PutObject(&object.PutInput{Write: write, Body: payloadReader{bytes.NewReader(body.data), body.digest}, Size: int64(len(body.data))})
+	_ = c.sendElement(operation, func(request *api.Request) (object.WriteResult, error) {
+		return request.PutObject(&object.PutInput{Write: write, Body: payloadReader{bytes.NewReader(body.data), body.digest}, Size: int64(len(body.data))})
 	})
 }
 
@@ -88,8 +88,8 @@ func (c *patchClient) sendPatch() error {
 		operation.IfContent = c.lastElement
 	}
 	input.Patch = history.BuildPatch(operation.Content, operation.IfContent)
-	return c.sendElement(operation, func(gateway *role.Gateway) (object.WriteResult, error) {
-		result, err := gateway.Store.PatchObject(&input)
+	return c.sendElement(operation, func(request *api.Request) (object.WriteResult, error) {
+		result, err := request.PatchObject(new(input))
 		if err == nil && result.ETag.Suffix != 0 {
 			c.CountFault("reached: patch inside a group")
 		}
@@ -97,7 +97,7 @@ func (c *patchClient) sendPatch() error {
 	})
 }
 
-func (c *patchClient) sendElement(operation history.Operation, call func(*role.Gateway) (object.WriteResult, error)) error {
+func (c *patchClient) sendElement(operation history.Operation, call func(*api.Request) (object.WriteResult, error)) error {
 	err := c.sendWrite(c.newWriteRequest(operation, call))
 	if err == nil {
 		c.lastElement = operation.Content

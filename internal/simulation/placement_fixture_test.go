@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/gateway/api"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
 	"tenure/internal/simulation/simulator"
@@ -78,8 +79,8 @@ func (f *placementFixture) createObject(sender *client, key string) {
 	body, write := f.newPayload(), object.Write{Caller: f.newCaller(), Name: getName(key)}
 	write.Conditions.IfNoneMatch = "*"
 	operation := history.Operation{Kind: history.KindPutIfAbsent, Key: key, RequestID: write.IdempotencyKey, Content: body.getContent()}
-	f.sendTimed(sender, sender.newWriteRequest(operation, func(gateway *role.Gateway) (object.WriteResult, error) {
-		return gateway.Store.PutObject(body.newInput(write))
+	f.sendTimed(sender, sender.newWriteRequest(operation, func(request *api.Request) (object.WriteResult, error) {
+		return request.PutObject(body.newInput(write))
 	}))
 }
 

@@ -41,6 +41,9 @@ func (c *cluster) waitForFormation() error {
 			return gateway.Store.CreateBucket(object.Caller{IdempotencyKey: mainBucket}, mainBucket)
 		})
 	})
+	if err == nil {
+		err = c.createClientKeys(clientKeyID, floodKeyID)
+	}
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ func TestAcknowledgedRevocationBindsEveryOwner(t *testing.T) {
 			caller := object.Caller{AccessKeyID: key.ID, Authorization: clustermap.Authorization{SecretID: key.GetSecret().GetID(key.ID)}}
 			require.NoError(t, c.callGateway(stale, timeout, func(gateway *role.Gateway) (err error) {
 				if err = gateway.ControllerClient.CreateAccessKey(key); err == nil {
-					_, caller.Authorization.MapVersion, err = gateway.Store.FindAccessKey(key.ID)
+					_, caller.Authorization.MapVersion, err = gateway.Store.FindAccessKey([]byte(key.ID))
 				}
 				return err
 			}))

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"tenure/internal/node/role"
+	"tenure/internal/gateway/api"
 	"tenure/internal/object"
 	"tenure/internal/tools/history"
 )
@@ -37,6 +37,9 @@ func startWorkload(c *cluster) *workload {
 	}
 	if c.DrawChance(0.3) {
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 3}).runPutRaces)
+	}
+	if c.DrawChance(0.3) {
+		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 4}).runAccessRounds)
 	}
 	if c.scenario.Options.Controller.DayLength != 0 {
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 1}).runExpiration)
@@ -95,8 +98,8 @@ func (c *client) addKey() string {
 func getName(key string) object.Name { return object.Name{Bucket: mainBucket, Key: key} }
 
 func (c *client) newHead(key string) *request {
-	return c.newRequest(history.Operation{Kind: history.KindHead, Key: key}, func(gateway *role.Gateway, record *history.Operation) error {
-		version, err := gateway.Store.HeadObject(getName(key))
+	return c.newAPIRequest(history.Operation{Kind: history.KindHead, Key: key}, func(request *api.Request, record *history.Operation) error {
+		version, err := request.LookUpObject(getName(key), api.LookupContent)
 		if err == nil {
 			record.ETag = version.ETag.String()
 			c.checkSyncedCopies(key, version)
@@ -106,14 +109,14 @@ func (c *client) newHead(key string) *request {
 }
 
 func (c *client) newGet(key string) *request {
-	return c.newRequest(history.Operation{Kind: history.KindGet, Key: key}, func(gateway *role.Gateway, record *history.Operation) error {
-		version, err := gateway.Store.HeadObject(getName(key))
+	return c.newAPIRequest(history.Operation{Kind: history.KindGet, Key: key}, func(request *api.Request, record *history.Operation) error {
+		version, err := request.LookUpObject(getName(key), api.LookupContent)
 		if err != nil {
 			return err
 		}
 		c.checkSyncedCopies(key, version)
 		c.delayReader(version)
-		reader, err := gateway.Store.OpenObject(getName(key), version, 0, version.Size)
+		reader, err := request.DownloadObject(getName(key), version, 0, version.Size)
 		if err != nil {
 			return err
 		}
@@ -141,9 +144,9 @@ func (c *client) delayReader(version *object.Object) {
 
 func (c *client) newListing(prefix string) *request {
 	limit := chooseOne(c.GetRandom(), 3, 1000)
-	return c.newRequest(history.Operation{Kind: history.KindList, Key: prefix}, func(gateway *role.Gateway, record *history.Operation) error {
+	return c.newAPIRequest(history.Operation{Kind: history.KindList, Key: prefix}, func(request *api.Request, record *history.Operation) error {
 		for input := (object.ListInput{Bucket: mainBucket, Prefix: prefix, Limit: limit, AllowsShortPage: limit > 3}); ; {
-			page, err := gateway.Store.ListEntries(&input)
+			page, err := request.ListEntries(&input)
 			for _, entry := range page.Entries {
 				record.Entries = append(record.Entries, history.Entry{Key: entry.Key, ETag: entry.ETag.String()})
 			}
@@ -168,9 +171,9 @@ func (c *client) newPut(key string, body *payload) (object.Write, history.Operat
 	return write, operation
 }
 
-func (c *client) newWriteRequest(operation history.Operation, call func(*role.Gateway) (object.WriteResult, error)) *request {
-	return c.newRequest(operation, func(gateway *role.Gateway, record *history.Operation) error {
-		result, err := call(gateway)
+func (c *client) newWriteRequest(operation history.Operation, call func(*api.Request) (object.WriteResult, error)) *request {
+	return c.newAPIRequest(operation, func(request *api.Request, record *history.Operation) error {
+		result, err := call(request)
 		record.ETag = result.ETag.String()
 		return err
 	})
@@ -198,8 +201,8 @@ func (c *client) sendWrite(r *request) error {
 func (c *client) sendPut(key string) {
 	body := c.newPayload()
 	write, operation := c.newPut(key, body)
-	r := c.newWriteRequest(operation, func(gateway *role.Gateway) (object.WriteResult, error) {
-		return gateway.Store.PutObject(body.newInput(write))
+	r := c.newWriteRequest(operation, func(request *api.Request) (object.WriteResult, error) {
+		return request.PutObject(body.newInput(write))
 	})
 	if c.DrawChance(0.1) {
 		write.IdempotencyKey, r.operation.RequestID = "", ""
@@ -208,11 +211,12 @@ func (c *client) sendPut(key string) {
 	}
 	if isDefinite(c.sendWrite(r)) && c.DrawChance(0.05) {
 		otherBody := c.newPayload()
-		err := c.sendAttempt(&request{windowEnd: r.windowEnd, execute: func(gateway *role.Gateway, _ *history.Operation) error {
-			_, err := gateway.Store.PutObject(otherBody.newInput(write))
+		other := c.newAPIRequest(history.Operation{RequestID: write.IdempotencyKey}, func(request *api.Request, _ *history.Operation) error {
+			_, err := request.PutObject(otherBody.newInput(write))
 			return err
-		}})
-		c.expectResult("P4: a put with a used request ID and another body", err, object.ErrRequestMismatch)
+		})
+		other.windowEnd = r.windowEnd
+		c.expectResult("P4: a put with a used request ID and another body", c.sendAttempt(other), object.ErrRequestMismatch)
 	}
 }
 
@@ -231,7 +235,7 @@ func (c *client) sendDelete(caller object.Caller, key string, isConditional bool
 	if isConditional && c.etags[key] != "" {
 		operation.Kind, operation.IfMatch, write.Conditions.IfMatch = history.KindDeleteIfMatch, c.etags[key], c.etags[key]
 	}
-	_ = c.sendWrite(c.newRequest(operation, func(gateway *role.Gateway, _ *history.Operation) error {
-		return gateway.Store.DeleteObject(&write)
+	_ = c.sendWrite(c.newAPIRequest(operation, func(request *api.Request, _ *history.Operation) error {
+		return request.DeleteObject(new(write))
 	}))
 }

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Authorization
+//msgp:vartuple Authorization
 //msgp:replace Version with:uint64
 //msgp:ignore Permission
 
@@ -29,6 +29,7 @@ const (
 // Authorization records on what basis a gateway admitted a request, so that the process
 // that decides the request can detect a later revocation (R30). The zero value is never
 // revoked. It stands for the key of the configuration file, and for the cluster's own requests.
+// It is encoded as an array that may grow, so append each new field, and give its zero value today's meaning.
 type Authorization struct {
 	// MapVersion is that of the map that permitted the request.
 	MapVersion Version

@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"slices"
 
+	"tenure/internal/gateway/api"
 	"tenure/internal/object"
 )
 
 var attributeNames = []string{"ETag", "Checksum", "ObjectParts", "StorageClass", "ObjectSize"}
 
-func (h readHandler) getObjectAttributes(r *request) error {
+func getObjectAttributes(r *request) error {
 	isRequested := map[string]bool{}
 	for member := range bytes.SplitSeq(r.fields[fieldObjectAttributes], []byte(",")) {
 		name := string(bytes.TrimSpace(member))
@@ -26,7 +27,7 @@ func (h readHandler) getObjectAttributes(r *request) error {
 	if err != nil {
 		return err
 	}
-	version, err := h.store.LookUpObject(r.getLookup())
+	version, err := r.api.LookUpObject(r.name, api.LookupAttributes)
 	if err != nil {
 		return err
 	}

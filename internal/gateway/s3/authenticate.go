@@ -2,8 +2,6 @@ package s3
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/base64"
 	"errors"
 	"net"
@@ -13,8 +11,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"tenure/internal/cluster/clustermap"
-	"tenure/internal/gateway/accesskey"
+	"tenure/internal/gateway/api"
 	"tenure/internal/gateway/sigv4"
 )
 
@@ -59,64 +56,48 @@ func describePeer(connection net.Conn, usesTLS bool) peer {
 	return peer{address: remote.String(), isLocal: isLocal, usesTLS: usesTLS}
 }
 
-// identity is the sender of a request.
-type identity struct {
+// credentials describes how a request names its sender. The sender itself is the principal of request.api.
+type credentials struct {
 	method string
-	// accessKey is set once the request is authenticated. It is nil for an anonymous request.
-	accessKey     *clustermap.AccessKey
-	authorization clustermap.Authorization
-	// claimedKeyID is the existing key that the request names, even if its authentication failed.
-	claimedKeyID string
-	signer       chunkSigner
+	signer chunkSigner
 	// anonymousRefusal is the response to an anonymous request that needs credentials.
 	anonymousRefusal *apiError
 }
 
-func (i *identity) isSigned() bool { return i.signer.key != nil }
+func (c *credentials) isSigned() bool { return c.signer.key != nil }
 
-// authenticator verifies the credentials of requests. It is safe for concurrent use.
+// authenticator parses the credentials of requests, and verifies their signatures. It is safe for concurrent use.
 type authenticator struct {
-	store              accessStore
-	rootKey            clustermap.AccessKey
-	rootSecret         string
-	clusterSecret      []byte
 	proxyTerminatesTLS bool
 	signingKeys        sigv4.KeyCache
 }
 
-func newAuthenticator(store accessStore, options *Options) *authenticator {
-	return &authenticator{
-		store: store, rootKey: clustermap.AccessKey{ID: options.RootAccessKeyID, Administrator: true}, rootSecret: options.RootSecretKey,
-		clusterSecret: options.ClusterSecret, proxyTerminatesTLS: options.ProxyTerminatesTLS,
-	}
-}
-
-// authenticate sets r.identity. A request without credentials is anonymous; one with invalid credentials never is.
+// authenticate sets r.credentials and the principal. A request without credentials is anonymous; one with invalid credentials never is.
 func (a *authenticator) authenticate(r *request) error {
 	isPresigned := r.query.hasParameter("X-Amz-Signature")
 	switch encoded, isBasic := cutPrefixFold(r.fields[fieldAuthorization], "Basic "); {
 	case isPresigned && r.hasField(fieldAuthorization):
 		return newArgumentError("The request has both an Authorization header and X-Amz-Signature.")
 	case isPresigned:
-		r.identity.method = methodPresigned
+		r.credentials.method = methodPresigned
 		return a.authenticateSignature(r, parsePresignedQuery)
 	case isBasic:
-		r.identity.method = methodBasic
+		r.credentials.method = methodBasic
 		return a.authenticatePassword(r, encoded)
 	case findToken(r.fields[fieldAuthorization]) != nil:
-		r.identity.method = methodBearer
+		r.credentials.method = methodBearer
 		return a.authenticateSecret(r, findToken(r.fields[fieldAuthorization]), errTokenMismatch)
 	case r.hasField(fieldAuthorization):
-		r.identity.method = methodSignature
+		r.credentials.method = methodSignature
 		return a.authenticateSignature(r, parseAuthorizationHeader)
 	case r.query.hasParameter("AWSAccessKeyId"):
 		return errSignatureV2
 	}
-	r.identity.method, r.identity.anonymousRefusal = methodAnonymous, errAnonymous
+	r.credentials.method, r.credentials.anonymousRefusal = methodAnonymous, errAnonymous
 	// An S3 client expects 403, and no client is invited to send its secret in the clear.
 	isS3Client := r.hasField(fieldInvocationID) || slices.ContainsFunc(r.headers, func(header pair) bool { return isAmzHeader(header.Name) })
 	if !isS3Client && a.isConfidential(r) {
-		r.identity.anonymousRefusal = errChallenge
+		r.credentials.anonymousRefusal = errChallenge
 	}
 	return nil
 }
@@ -136,21 +117,21 @@ func (a *authenticator) authenticateSignature(r *request, parseClaim func(*messa
 	if err := collectSignedHeaders(&r.message, claim.signedHeaders); err != nil {
 		return err
 	}
-	err = a.verifyKey(r, id, errUnknownKey, errSignatureMismatch, func(key *clustermap.AccessKey, secret clustermap.Secret) bool {
+	err = r.api.Authenticate(id, r.startedAt, func(secret api.Secret) bool {
 		// The salt is in the cache identity, so that each secret of an ID has its own entry.
 		start := len(r.arena)
-		r.arena = append(append(append(r.arena, id...), '/'), secret.Salt...)
-		signingKey, err := a.signingKeys.GetKey(r.arena[start:], date, region, func() (string, error) { return a.resolveSecret(key, secret) })
+		r.arena = append(append(append(r.arena, id...), '/'), secret.GetSalt()...)
+		signingKey, err := a.signingKeys.GetKey(r.arena[start:], date, region, secret.Resolve)
 		if err != nil || !verifySignature(&r.message, &claim, signingKey) {
 			return false
 		}
-		r.identity.signer = chunkSigner{key: signingKey, timestamp: claim.timestamp, previous: sigv4.Signature(claim.signature)}
+		r.credentials.signer = chunkSigner{key: signingKey, timestamp: claim.timestamp, previous: sigv4.Signature(claim.signature)}
 		return true
 	})
-	if errors.Is(err, errSignatureMismatch) {
+	if errors.Is(err, api.ErrWrongSecret) {
 		return explainMismatch(&r.message, &claim)
 	}
-	return err
+	return convertAuthenticationError(err, errUnknownKey, errSignatureMismatch)
 }
 
 // authenticatePassword verifies Basic credentials (RFC 7617), whose user name is an access key's ID and whose password is its secret.
@@ -175,21 +156,16 @@ func findToken(header []byte) []byte {
 	return nil
 }
 
-// authenticateSecret verifies credentials of the form <access key ID>:<secret>.
-func (a *authenticator) authenticateSecret(r *request, credentials []byte, mismatch error) error {
+// authenticateSecret verifies text of the form <access key ID>:<secret>.
+func (a *authenticator) authenticateSecret(r *request, text []byte, mismatch error) error {
 	if !a.isConfidential(r) {
 		return errBasicInClear
 	}
-	id, password, hasColon := bytes.Cut(credentials, []byte(":"))
+	id, password, hasColon := bytes.Cut(text, []byte(":"))
 	if !hasColon {
 		return mismatch
 	}
-	return a.verifyKey(r, id, mismatch, mismatch, func(key *clustermap.AccessKey, secret clustermap.Secret) bool {
-		text, err := a.resolveSecret(key, secret)
-		// Digests have equal lengths, so the comparison's duration reveals nothing.
-		actual, expected := sha256.Sum256(password), sha256.Sum256([]byte(text))
-		return err == nil && subtle.ConstantTimeCompare(actual[:], expected[:]) == 1
-	})
+	return convertAuthenticationError(r.api.AuthenticatePassword(id, password, r.startedAt), mismatch, mismatch)
 }
 
 // isConfidential reports whether a secret in r's headers was hidden from the network.
@@ -212,56 +188,18 @@ func hasPlainHop(m *message) bool {
 	return m.hasField(fieldForwarded) && plainForwardedPattern.Match(m.fields[fieldForwarded])
 }
 
-// secretVerifier reports whether a request proves that its sender knows one secret of key.
-// A secret that was imported under another cluster secret cannot be resolved, and matches no request.
-type secretVerifier func(key *clustermap.AccessKey, secret clustermap.Secret) bool
-
-// verifyKey authenticates r as the access key id. It returns absence if no such key exists, and mismatch if verify accepts none of its secrets.
-func (a *authenticator) verifyKey(r *request, id []byte, absence, mismatch error, verify secretVerifier) (err error) {
-	key, version := &a.rootKey, clustermap.Version(0)
-	if len(id) == 0 || string(id) != key.ID || a.rootSecret == "" {
-		key, version, err = a.store.FindAccessKey(string(id))
+// convertAuthenticationError returns absence if the access key does not exist, and mismatch if the sender lacks its secret.
+func convertAuthenticationError(err, absence, mismatch error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, api.ErrUnknownKey):
+		return absence
+	case errors.Is(err, api.ErrWrongSecret):
+		return mismatch
 	}
-	for isFresh := key == &a.rootKey; err == nil; isFresh = true {
-		if key == nil || key != &a.rootKey && len(a.clusterSecret) == 0 {
-			return absence
-		}
-		r.identity.claimedKeyID = key.ID
-		secret := key.GetSecret()
-		isVerified := verify(key, secret)
-		if !isVerified {
-			if previous := key.FindPreviousSecret(r.startedAt.UnixMilli()); previous != nil {
-				secret = *previous
-				isVerified = verify(key, secret)
-			}
-		}
-		switch {
-		case isVerified:
-			if version != 0 {
-				r.identity.authorization = clustermap.Authorization{MapVersion: version, SecretID: secret.GetID(key.ID)}
-			}
-			return r.identity.acceptKey(key, r.startedAt)
-		case isFresh:
-			return mismatch
-		}
-		// The sender may have the secret of a rotation that this gateway has not yet seen.
-		key, version, err = a.store.ReloadAccessKey(key.ID)
+	if expired, isExpired := errors.AsType[*api.ExpiredKeyError](err); isExpired {
+		return newError(403, errUnknownKey.code, "The access key expired at %s.", expired.ExpiresAt.UTC().Format(time.RFC3339))
 	}
 	return err
-}
-
-func (a *authenticator) resolveSecret(key *clustermap.AccessKey, secret clustermap.Secret) (string, error) {
-	if key == &a.rootKey {
-		return a.rootSecret, nil
-	}
-	return accesskey.ResolveSecret(a.clusterSecret, key.ID, secret)
-}
-
-// acceptKey completes the authentication of a sender that has proved that it knows key's secret.
-func (i *identity) acceptKey(key *clustermap.AccessKey, now time.Time) error {
-	if key.IsExpired(now.UnixMilli()) {
-		return newError(403, errUnknownKey.code, "The access key expired at %s.", time.UnixMilli(key.ExpiresAt).UTC().Format(time.RFC3339))
-	}
-	i.accessKey = key
-	return nil
 }

@@ -49,7 +49,7 @@ func TestSignatureCoversTheRequest(t *testing.T) {
 }
 
 func TestEmptyRootSecretDisablesTheRootKey(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.RootSecretKey = "" })
+	f := startFixture(t, func(options *testOptions) { options.RootSecretKey = "" })
 	f.credentials.SecretAccessKey = ""
 	f.sendSigned("GET", "/", "").requireStatus(t, 403, "InvalidAccessKeyId")
 }
@@ -82,7 +82,7 @@ func TestPresignedURL(t *testing.T) {
 
 func (f *fixture) selectAccessKey(key *clustermap.AccessKey) {
 	f.store.runLocked(func() { f.store.accessKeys[key.ID] = key })
-	f.credentials = aws.Credentials{AccessKeyID: key.ID, SecretAccessKey: sigv4.DeriveSecret(f.server.options.ClusterSecret, key.ID, key.Salt)}
+	f.credentials = aws.Credentials{AccessKeyID: key.ID, SecretAccessKey: sigv4.DeriveSecret(getTestOptions().ClusterSecret, key.ID, key.Salt)}
 }
 
 func TestRecreatedKeyRejectsItsOldSecret(t *testing.T) {

@@ -2,15 +2,15 @@ package s3
 
 import (
 	"errors"
-	"fmt"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/gateway/api"
 	"tenure/internal/object"
 )
 
 type permission = clustermap.Permission
 
-// The handler of an operation with permitAnyKey filters its result, and one with permitBucket checks the keys that it touches.
+// The permissions that are checked before a request's body is read. Package api checks the keys of an operation with permitBucket.
 const (
 	permitAdministrator = clustermap.PermitAdministrator
 	permitAnyKey        = clustermap.PermitAnyKey
@@ -21,68 +21,61 @@ const (
 	permitWrite         = clustermap.PermitWrite
 )
 
-// getResource returns the bucket, and the key or prefix, to which the required permission applies.
-func getResource(required permission, m *message) object.Name {
+// operationNames has the S3 operations that write one key.
+var operationNames = map[string]object.OperationName{
+	"PutObject": object.NamePut, "CopyObject": object.NameCopy, "PatchObject": object.NamePatch, "DeleteObject": object.NameDelete,
+	"UploadPart": object.NamePutPart, "UploadPartCopy": object.NameCopyPart, "CreateMultipartUpload": object.NameCreateUpload,
+	"CompleteMultipartUpload": object.NameCompleteUpload, "AbortMultipartUpload": object.NameAbortUpload,
+}
+
+// authorizeOperation refuses r before its body is read, or sets r.denial.
+func (r *request) authorizeOperation() (err error) {
+	required, name := r.operation.permission, r.name
 	if required == permitList {
-		return object.Name{Bucket: m.name.Bucket, Key: m.query.getParameter("prefix")}
+		name.Key = r.query.getParameter("prefix")
 	}
-	return m.name
-}
-
-// authorize returns nil if the sender may perform an operation that requires the given permission on m's resource.
-func (i *identity) authorize(required permission, m *message, store publicPrefixStore) (err error) {
-	i.authorization, err = i.findAuthorization(required, getResource(required, m), store)
+	if r.operation.isRead() {
+		err = r.api.Authorize(required, name)
+	} else {
+		r.api.ID = string(r.getIdempotencyKey())
+		r.denial, err = r.api.AuthorizeChange(required, name)
+	}
+	if errors.Is(err, api.ErrAnonymous) {
+		return r.credentials.anonymousRefusal
+	}
 	return err
-}
-
-// findAuthorization returns the basis on which the sender has the required permission on name, or the refusal.
-func (i *identity) findAuthorization(required permission, name object.Name, store publicPrefixStore) (clustermap.Authorization, error) {
-	if i.accessKey != nil && i.accessKey.Permits(required, name.Bucket, name.Key) {
-		return i.authorization, nil
-	}
-	if required == permitDownload {
-		if version, err := store.FindPublicPrefix(name); version != 0 || err != nil {
-			return clustermap.Authorization{MapVersion: version}, err
-		}
-	}
-	if i.accessKey == nil {
-		return i.authorization, i.anonymousRefusal
-	}
-	return i.authorization, newGrantError(i.accessKey, required, name)
 }
 
 // isPublicRead reports whether a public prefix, and no grant, permits an authorized download.
 func (r *request) isPublicRead() bool {
-	return r.identity.accessKey == nil || !r.identity.accessKey.Permits(permitDownload, r.name.Bucket, r.name.Key)
+	return !r.api.GetPrincipal().HasGrant(permitDownload, r.name.Bucket, r.name.Key)
 }
 
-// newGrantError names the permission that key lacks.
-func newGrantError(key *clustermap.AccessKey, required permission, name object.Name) error {
-	missing := fmt.Sprintf("a read or write grant that covers %.200q", name.Bucket+"/"+name.Key)
-	switch required {
-	case permitAdministrator:
-		missing = "an administrator's key"
-	case permitBucket:
-		missing = fmt.Sprintf("a grant on the bucket %.100q", name.Bucket)
-	case permitWrite:
-		missing = fmt.Sprintf("a write grant that covers %.200q", name.Bucket+"/"+name.Key)
-	case permitAnyKey, permitList, permitRead, permitDownload:
-	}
-	return newError(403, "AccessDenied", "The access key %q is not permitted to do this. The operation needs %s.", key.ID, missing)
-}
-
-// serveAuthorized serves r. The answer to a read of buckets comes from the gateway's map and not from an
-// owner, so the gateway itself checks that this map has not revoked the permission (R30).
-func (r *request) serveAuthorized() error {
+// serveOperation calls the handler of r.
+func (r *request) serveOperation() error {
 	err := r.operation.serve(r)
-	if required := r.operation.permission; r.operation.scope != scopeObject && r.operation.isRead() &&
-		r.server.authenticator.store.IsRevoked(r.identity.authorization, required, getResource(required, &r.message)) {
-		return object.ErrAccessRevoked
-	}
 	// A wrong addressing style, or a proxy that changes the Host or the path, makes a request name another bucket than its sender meant.
 	if errors.Is(err, object.ErrNoSuchBucket) && !r.hasField(fieldCopySource) {
 		return newError(404, "NoSuchBucket", "The bucket %.100q, which the Host %.100q and the path select, does not exist.", r.name.Bucket, r.fields[fieldHost]).
 			addDetail("BucketName", r.name.Bucket)
+	}
+	return err
+}
+
+// serveDenied serves a request whose denial is deferred. It gets that denial unless it has an outcome, which an invalid request has not.
+func (r *request) serveDenied() error {
+	if r.operation.scope == scopeObject {
+		var part object.PartName
+		part.UploadID, _ = parseUploadID(&r.message)
+		part.PartNumber, _ = parsePartNumber(&r.message)
+		if err := r.api.CheckOutcome(r.name, operationNames[r.operation.name], part); err != nil {
+			return err
+		}
+		return r.serveOperation()
+	}
+	err := r.serveOperation()
+	if refusal, isRefusal := errors.AsType[*apiError](err); isRefusal && (refusal.status == 400 && refusal != errRequestTimeout || refusal.status == 501) {
+		return r.denial
 	}
 	return err
 }

@@ -2,15 +2,11 @@ package s3
 
 import (
 	"encoding/base64"
-	"log/slog"
 	"net"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"tenure/internal/platform/eventloop"
-	"tenure/internal/platform/sched"
 )
 
 func formatBasicHeader(user, password string) string {
@@ -57,13 +53,13 @@ func TestBasicAuthenticationNeedsAConfidentialConnection(t *testing.T) {
 	} {
 		options := getTestOptions()
 		options.ProxyTerminatesTLS = test.proxy
-		server := NewServer(newMemoryStore(), &eventloop.Pool{System: sched.NewSystem()}, options, slog.New(slog.DiscardHandler))
+		server := newServerWithoutLoops(newMemoryStore(), options)
 		prepareRequest := func(credentials string) error {
 			connection := addressedConnection{remoteIP: test.remoteIP}
 			r := server.acquireRequest(connection, new(describePeer(connection, test.usesTLS)))
 			r.method, r.target = []byte("GET"), []byte("/bucket/key")
 			require.NoError(t, r.parseHeaderBlock([]byte(credentials+"\n"+test.header)))
-			return r.prepare()
+			return r.prepareRequest()
 		}
 		if test.expected {
 			require.NoError(t, prepareRequest(rootBasicHeader), "%+v", test)

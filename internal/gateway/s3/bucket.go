@@ -3,7 +3,6 @@ package s3
 import (
 	"cmp"
 	"encoding/xml"
-	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -20,12 +19,6 @@ var (
 	// reservedBucketNamePattern finds what is no host name, an IP address, and the affixes from which SDKs infer another kind of endpoint.
 	reservedBucketNamePattern = regexp.MustCompile(`\.[.-]|-\.|^\d+(\.\d+){3}$|^(xn--|sthree-|amzn-s3-demo-)|(-s3alias|--ol-s3|\.mrap|--x-s3|--xa-s3|--table-s3)$`)
 )
-
-// bucketHandler serves the operations on buckets and their settings.
-type bucketHandler struct {
-	store  bucketStore
-	region string
-}
 
 type createBucketDocument struct {
 	XMLName xml.Name `xml:"CreateBucketConfiguration"`
@@ -45,10 +38,10 @@ func validateBucketName(name string) error {
 	return nil
 }
 
-func (h bucketHandler) createBucket(r *request) error {
+func createBucket(r *request) error {
 	if refusal := validateBucketName(r.name.Bucket); refusal != nil && r.denial == nil {
 		// An earlier release accepted more names, and some clients create their bucket at every start.
-		buckets, _ := h.store.ListBuckets()
+		buckets, _ := r.api.ListBuckets()
 		if slices.ContainsFunc(buckets, func(bucket clustermap.Bucket) bool { return bucket.Name == r.name.Bucket }) {
 			return object.ErrBucketExists
 		}
@@ -62,88 +55,72 @@ func (h bucketHandler) createBucket(r *request) error {
 	if err != nil {
 		return err
 	}
-	if !r.identity.accessKey.Administrator && r.denial == nil {
-		if err := r.deferDenial(h.refuseCreation(r)); err != nil {
-			return err
-		}
-	}
 	r.response.addHeader("Location", "/"+r.name.Bucket)
-	return h.store.CreateBucket(r.getCaller(), r.name.Bucket)
+	return r.api.CreateBucket(r.name.Bucket)
 }
 
-// refuseCreation returns the answer to a CreateBucket of a key that is no administrator.
-func (h bucketHandler) refuseCreation(r *request) error {
-	// rclone creates its bucket before every upload, and accepts only this refusal.
-	_, err := h.store.GetBucket(r.name.Bucket)
-	if errors.Is(err, object.ErrNoSuchBucket) {
-		return newGrantError(r.identity.accessKey, permitAdministrator, r.name)
-	}
-	return cmp.Or[error](err, convertError(object.ErrBucketExists))
-}
-
-func (h bucketHandler) deleteBucket(r *request) error {
+func deleteBucket(r *request) error {
 	r.response.status = 204
-	return h.store.DeleteBucket(r.getCaller(), r.name.Bucket)
+	return r.api.DeleteBucket(r.name.Bucket)
 }
 
-func (h bucketHandler) headBucket(r *request) error {
-	r.response.addHeader("x-amz-bucket-region", h.region)
-	_, err := h.store.GetBucket(r.name.Bucket)
+func headBucket(r *request) error {
+	r.response.addHeader("x-amz-bucket-region", r.server.options.Region)
+	_, err := r.api.GetBucket(r.name.Bucket)
 	return err
 }
 
-func (h bucketHandler) getBucketLocation(r *request) error {
-	if _, err := h.store.GetBucket(r.name.Bucket); err != nil {
+func getBucketLocation(r *request) error {
+	if _, err := r.api.GetBucket(r.name.Bucket); err != nil {
 		return err
 	}
 	body := r.response.startDocument("LocationConstraint")
-	if region := h.region; region != "us-east-1" {
+	if region := r.server.options.Region; region != "us-east-1" {
 		body.text = append(body.text, region...)
 	}
 	body.closeElement("LocationConstraint")
 	return nil
 }
 
-func (h bucketHandler) getBucketVersioning(r *request) error {
+func getBucketVersioning(r *request) error {
 	r.response.startDocument("VersioningConfiguration").closeElement("VersioningConfiguration")
-	_, err := h.store.GetBucket(r.name.Bucket)
+	_, err := r.api.GetBucket(r.name.Bucket)
 	return err
 }
 
 // getBucketACL grants nothing to other users: READ on a bucket means listing, which is never public.
-func (h bucketHandler) getBucketACL(r *request) error {
+func getBucketACL(r *request) error {
 	r.response.addACL(false)
-	_, err := h.store.GetBucket(r.name.Bucket)
+	_, err := r.api.GetBucket(r.name.Bucket)
 	return err
 }
 
 // newProbe returns an operation that reports the absence of a configuration that no bucket can have.
-func (h bucketHandler) newProbe(name, selector, code string) operation {
+func newProbe(name, selector, code string) operation {
 	absence := newError(404, code, "The bucket has no %s configuration.", selector)
 	return newOperation(name, "GET", scopeBucket, selector, nil, 0, permitBucket, func(r *request) error {
-		_, err := h.store.GetBucket(r.name.Bucket)
+		_, err := r.api.GetBucket(r.name.Bucket)
 		return cmp.Or[error](err, absence)
 	})
 }
 
-func (h bucketHandler) listBuckets(r *request) error {
+func listBuckets(r *request) error {
 	limit, err := r.query.parseCountParameter("max-buckets", maxListedBuckets, maxListedBuckets+1)
 	if err != nil {
 		return err
 	} else if limit < 1 || limit > maxListedBuckets {
 		return newArgumentError("max-buckets must be from 1 to %d.", maxListedBuckets)
 	}
-	buckets, err := h.store.ListBuckets()
+	buckets, err := r.api.ListBuckets()
 	if err != nil {
 		return err
 	}
-	if region := r.query.getParameter("bucket-region"); region != "" && region != h.region {
+	if region := r.query.getParameter("bucket-region"); region != "" && region != r.server.options.Region {
 		buckets = nil
 	}
 	prefix, after := r.query.getParameter("prefix"), r.query.getParameter("continuation-token")
-	buckets = slices.DeleteFunc(slices.Clone(buckets), func(bucket clustermap.Bucket) bool {
-		return !strings.HasPrefix(bucket.Name, prefix) || bucket.Name <= after || !r.identity.accessKey.Permits(permitBucket, bucket.Name, "") ||
-			h.store.IsRevoked(r.identity.authorization, permitBucket, object.Name{Bucket: bucket.Name})
+	buckets = slices.DeleteFunc(buckets, func(bucket clustermap.Bucket) bool {
+		return !strings.HasPrefix(bucket.Name, prefix) || bucket.Name <= after
 	})
 	slices.SortFunc(buckets, func(left, right clustermap.Bucket) int { return strings.Compare(left.Name, right.Name) })
 	body := r.response.startDocument("ListAllMyBucketsResult")
@@ -158,7 +135,7 @@ func (h bucketHandler) listBuckets(r *request) error {
 		body.openElement("Bucket")
 		body.addText("Name", bucket.Name)
 		body.addTime("CreationDate", bucket.CreatedAt)
-		body.addText("BucketRegion", h.region)
+		body.addText("BucketRegion", r.server.options.Region)
 		body.closeElement("Bucket")
 	}
 	body.closeElement("Buckets")

@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"io"
 	"sync"
+
+	"tenure/internal/gateway/admission"
 )
 
 const (
 	// The head and a small body arrive in one read, and leave in one write.
-	readBufferBytes  = 2 * maxHeaderBytes
+	readBufferBytes  = admission.InputBufferBytes
 	writeBufferBytes = 32 << 10
 )
 

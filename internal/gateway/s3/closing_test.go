@@ -50,7 +50,7 @@ func TestRefusedSlowUploadCanBeSentToItsEnd(t *testing.T) {
 
 func TestIdleConnectionsHaveNoTaskAndTimeOut(t *testing.T) {
 	const connectionCount = 200
-	f := startFixture(t, func(options *Options) { options.IdleTimeout = time.Second })
+	f := startFixture(t, func(options *testOptions) { options.IdleTimeout = time.Second })
 	text, initialCount := f.encodeSigned("GET", "/", ""), runtime.NumGoroutine()
 	var connections []*rawConnection
 	for range connectionCount {
@@ -85,7 +85,7 @@ func TestRequestOfAClientThatLeftWhileItWaitedDoesNotStart(t *testing.T) {
 	require.NoError(t, departed.CloseWrite())
 	waiting := f.openConnection().sendText(f.encodeSigned("GET", "/bucket/departed", ""))
 	time.Sleep(2 * halfCloseStartGrace) // Both requests wait in the listener's backlog.
-	server := NewServer(f.store, f.server.loops, getTestOptions(), f.server.logger)
+	server := newTestServer(f.store, f.server.loops, getTestOptions())
 	go func() { _ = server.Serve(listener) }()
 	departed.readReply().requireStatus(t, 503, "SlowDown")
 	waiting.readReply().requireStatus(t, 404, "NoSuchKey")
@@ -96,7 +96,7 @@ func TestRequestOfAClientThatLeftWhileItWaitedDoesNotStart(t *testing.T) {
 func TestTLSConnectionServesRequestsThatSpanAndShareRecords(t *testing.T) {
 	reference := httptest.NewTLSServer(nil)
 	reference.Close()
-	f := startFixture(t, func(options *Options) { options.TLS = &tls.Config{Certificates: reference.TLS.Certificates} })
+	f := startFixture(t, func(options *testOptions) { options.TLS = &tls.Config{Certificates: reference.TLS.Certificates} })
 	client := tls.Client(f.openConnection(), &tls.Config{InsecureSkipVerify: true})
 	reader := bufio.NewReader(client)
 	content := strings.Repeat("a", 100_000)

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"tenure/internal/gateway/admission"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -24,7 +26,7 @@ func measureLiveBytes() int64 {
 func (f *fixture) requireChargedMemory(initialBytes int64, connectionCount int) {
 	const allowanceBytes = 16 << 10 // It covers both ends of an idle connection, and an idle task.
 	require.Eventually(f.t, func() bool {
-		return measureLiveBytes()-initialBytes <= f.server.memory.usedBytes.Load()+int64(connectionCount)*allowanceBytes
+		return measureLiveBytes()-initialBytes <= f.memory.GetUsedBytes()+int64(connectionCount)*allowanceBytes
 	}, 20*time.Second, 50*time.Millisecond)
 }
 
@@ -37,7 +39,7 @@ func TestRefusedUploadsHoldNoMemory(t *testing.T) {
 	for _, framing := range []string{"Transfer-Encoding: chunked", "Content-Length: 100", "Content-Length: 1000000", "Content-Length: 1000000000"} {
 		for _, budgetBytes := range []int64{0, 1 << 30} {
 			t.Run(fmt.Sprint(framing, ",", budgetBytes), func(t *testing.T) {
-				f := startFixture(t, func(options *Options) { options.MaxBufferedBytes, options.StallTimeout = budgetBytes, time.Hour })
+				f := startFixture(t, func(options *testOptions) { options.MaxBufferedBytes, options.StallTimeout = budgetBytes, time.Hour })
 				initialBytes := measureLiveBytes()
 				for index := range connectionCount {
 					if index%2 == 0 && strings.HasSuffix(framing, "chunked") { // The pools lose their buffers, so connections that still refer to one have different ones.
@@ -46,7 +48,7 @@ func TestRefusedUploadsHoldNoMemory(t *testing.T) {
 					require.Contains(t, []int{401, 503}, f.openConnection().sendText(formatPaddedHead("PUT /bucket/key", framing)+"10\r\na").readReply().status)
 				}
 				f.requireChargedMemory(initialBytes, connectionCount)
-				waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() == 0 })
+				waitUntil(t, func() bool { return f.memory.GetUsedBytes() == 0 })
 				require.EqualValues(t, connectionCount, f.server.GetStatistics().OpenConnections)
 			})
 		}
@@ -57,7 +59,7 @@ func TestWaitingRequestsAreChargedForTheirBuffers(t *testing.T) {
 	const connectionCount = 100
 	for _, framing := range []string{"Transfer-Encoding: chunked", "Content-Length: 100"} {
 		t.Run(framing, func(t *testing.T) {
-			f := startFixture(t, func(options *Options) { options.StallTimeout = time.Hour })
+			f := startFixture(t, func(options *testOptions) { options.StallTimeout = time.Hour })
 			initialBytes := measureLiveBytes()
 			for range connectionCount {
 				f.openConnection().sendText(formatPaddedHead("PUT /bucket/key", rootBasicHeader+"\r\n"+framing))
@@ -72,7 +74,7 @@ func TestWaitingRequestsAreChargedForTheirBuffers(t *testing.T) {
 func TestResponseWaitsForItsClientOnlyWithinTheBudget(t *testing.T) {
 	requests := strings.Repeat("GET / HTTP/1.1\r\nHost: a\r\n\r\n", 10_000)
 	for _, budgetBytes := range []int64{0, 1 << 30} {
-		f := startFixture(t, func(options *Options) { options.MaxBufferedBytes, options.StallTimeout = budgetBytes, time.Hour })
+		f := startFixture(t, func(options *testOptions) { options.MaxBufferedBytes, options.StallTimeout = budgetBytes, time.Hour })
 		connection := f.openConnection()
 		go func() {
 			for err := error(nil); err == nil; {
@@ -83,13 +85,13 @@ func TestResponseWaitsForItsClientOnlyWithinTheBudget(t *testing.T) {
 			if budgetBytes == 0 {
 				return f.server.counters.rejectedRequests.Load() > 0 && f.server.GetStatistics().OpenConnections == 0
 			}
-			return f.server.memory.usedBytes.Load() >= requestBytes+readBufferBytes+writeBufferBytes
+			return f.memory.GetUsedBytes() >= admission.RequestBytes+readBufferBytes+writeBufferBytes
 		})
 	}
 }
 
 func TestConnectionClosesWhenARefusedBodyStallsOrTrickles(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.StallTimeout = 200 * time.Millisecond })
+	f := startFixture(t, func(options *testOptions) { options.StallTimeout = 200 * time.Millisecond })
 	for _, framing := range []string{"Transfer-Encoding: chunked", "Content-Length: 1000000"} {
 		stalled, trickling := f.openConnection(), f.openConnection()
 		for _, connection := range []*rawConnection{stalled, trickling} {
@@ -125,12 +127,12 @@ func TestStoreIsCalledOnlyAfterASmallBodyInShortChunksHasArrived(t *testing.T) {
 		f.store.runLocked(func() { f.store.lastWrite.Key = "" })
 		connection := f.openConnection().sendText(text[:len(text)-1])
 		waitUntil(t, func() bool {
-			return f.server.memory.usedBytes.Load() >= int64(len(encoded)) || f.store.getLastWrite().Key != ""
+			return f.memory.GetUsedBytes() >= int64(len(encoded)) || f.store.getLastWrite().Key != ""
 		})
 		require.Empty(t, f.store.getLastWrite().Key)
 		connection.sendText(text[len(text)-1:]).readReply().requireStatus(t, 200, "")
 		require.True(t, content == f.sendSigned("GET", "/bucket/key", "").body)
-		waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() == 0 })
+		waitUntil(t, func() bool { return f.memory.GetUsedBytes() == 0 })
 	}
 	padded := strings.ReplaceAll(encoded, "1\r\n", "0000000001\r\n")
 	f.openConnection().sendText(formatHead(fmt.Sprint("Content-Length: ", len(padded)))+padded).readReply().requireStatus(t, 400, "InvalidRequest")

@@ -52,7 +52,7 @@ func TestPublicPrefixGivesAKeyWithoutAGrantNoMoreThanAnAnonymousReader(t *testin
 }
 
 func TestSecretIsRefusedIfAnyProxyReportsPlainHTTP(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.ProxyTerminatesTLS = true })
+	f := startFixture(t, func(options *testOptions) { options.ProxyTerminatesTLS = true })
 	for headers, expectedStatus := range map[string]int{
 		"X-Forwarded-Proto: http|X-Forwarded-Proto: http": 403, "X-Forwarded-Proto: http, https": 403, "X-Forwarded-Proto: https ,HTTP": 403,
 		"Forwarded: for=192.0.2.2;proto=http": 403, `Forwarded: proto=https, Proto="http";for=192.0.2.2`: 403,

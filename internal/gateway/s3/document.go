@@ -133,10 +133,10 @@ func readDocument(r *request, hasChecksum bool) ([]byte, error) {
 	if body.size > maxDocumentBytes {
 		return nil, errDocumentTooLarge
 	}
-	if err := r.memory.grow(firstBufferBytes); err != nil {
+	if err := r.api.Memory.Grow(firstBufferBytes); err != nil {
 		return nil, err
 	}
-	if err := r.inviteBody(); err != nil {
+	if err := r.sendContinue(); err != nil {
 		return nil, err
 	}
 	// Memory is charged as the bytes arrive, so that a slow client holds none for what it has yet to send.
@@ -149,7 +149,7 @@ func readDocument(r *request, hasChecksum bool) ([]byte, error) {
 		if text.Len() > maxDocumentBytes {
 			return nil, errDocumentTooLarge
 		}
-		if err := r.memory.grow(count * documentExpansionFactor); err != nil {
+		if err := r.api.Memory.Grow(count * documentExpansionFactor); err != nil {
 			return nil, err
 		}
 		if count < documentStepBytes {

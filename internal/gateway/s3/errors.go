@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 
+	"tenure/internal/gateway/admission"
+	"tenure/internal/gateway/api"
 	"tenure/internal/object"
 )
 
@@ -76,7 +78,7 @@ var (
 
 const frequentErrorCount = 3
 
-// storeErrors maps the Store's definite refusals, the most frequent first.
+// storeErrors maps the store's definite refusals, the most frequent first.
 var storeErrors = []struct {
 	cause    error
 	response *apiError
@@ -84,6 +86,8 @@ var storeErrors = []struct {
 	{object.ErrNoSuchKey, errNoSuchKey},
 	{object.ErrPreconditionFailed, errPrecondition},
 	{object.ErrOverloaded, errRefused},
+	{admission.ErrExhausted, errOverloaded},
+	{api.ErrAnonymous, errAnonymous},
 	{object.ErrSourcePrecondition, errPrecondition.addDetail("Condition", "x-amz-copy-source-if-*")},
 	{object.ErrNoSuchBucket, newError(404, "NoSuchBucket", "The specified bucket does not exist.")},
 	{object.ErrBucketExists, newError(409, "BucketAlreadyOwnedByYou", "The bucket already exists.")},
@@ -124,6 +128,9 @@ func convertError(err error) *apiError {
 	}
 	if refusal, ok := errors.AsType[*object.SettingsError](err); ok {
 		return newRequestError("The cluster refused the change: %s.", refusal.Reason)
+	}
+	if denial, isDenied := errors.AsType[*api.DeniedError](err); isDenied {
+		return newError(403, "AccessDenied", "The access key %q is not permitted to do this. The operation needs %s.", denial.PrincipalID, denial.DescribeGrant())
 	}
 	for _, entry := range storeErrors {
 		if errors.Is(err, entry.cause) {

@@ -23,8 +23,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/gateway/admission"
+	"tenure/internal/gateway/api"
 	"tenure/internal/object"
+	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/eventloop/eventlooptest"
+	"tenure/internal/platform/sched"
 )
 
 const testRegion = "eu-west-3"
@@ -74,13 +78,13 @@ func (m *memoryStore) getLastWrite() (write object.Write) {
 	return write
 }
 
-func (m *memoryStore) FindAccessKey(id string) (key *clustermap.AccessKey, version clustermap.Version, err error) {
-	m.runLocked(func() { key = m.accessKeys[id] })
+func (m *memoryStore) FindAccessKey(id []byte) (key *clustermap.AccessKey, version clustermap.Version, err error) {
+	m.runLocked(func() { key = m.accessKeys[string(id)] })
 	return key, 1, nil
 }
 
 func (m *memoryStore) ReloadAccessKey(id string) (*clustermap.AccessKey, clustermap.Version, error) {
-	return m.FindAccessKey(id)
+	return m.FindAccessKey([]byte(id))
 }
 
 func (*memoryStore) FindPublicPrefix(name object.Name) (version clustermap.Version, err error) {
@@ -161,7 +165,7 @@ func (m *memoryStore) DeleteBatchEntry(input *object.Write, _ object.BatchEntry)
 	return cmp.Or(input.Denial, m.recordWrite("delete", input))
 }
 
-func (*memoryStore) CheckOutcome(write *object.Write, _ string, _ object.PartName) error {
+func (*memoryStore) CheckOutcome(write *object.Write, _ object.OperationName, _ object.PartName) error {
 	return write.Denial
 }
 
@@ -198,28 +202,62 @@ type fixture struct {
 	t           testing.TB
 	store       *memoryStore
 	server      *Server
+	options     testOptions
+	memory      *admission.Budget
 	address     string
 	client      *http.Client
 	credentials aws.Credentials
 }
 
-func getTestOptions() Options {
-	options := GetDefaultOptions()
+type apiOptions = api.Options
+
+type testOptions struct {
+	Options
+	apiOptions
+}
+
+func newTestServer(store api.Store, loops *eventloop.Pool, options testOptions) *Server {
+	return NewServer(api.NewService(store, loops, options.apiOptions), loops, options.Options, slog.New(slog.DiscardHandler))
+}
+
+func newServerWithoutLoops(store api.Store, options testOptions) *Server {
+	return newTestServer(store, &eventloop.Pool{System: sched.NewSystem()}, options)
+}
+
+// takeMemory takes byteCount of the budget for no sender, until it is released or the test ends.
+func (f *fixture) takeMemory(byteCount int64) *admission.Reservation {
+	taken := new(f.memory.NewReservation())
+	require.True(f.t, taken.ReserveMemory(byteCount, 0))
+	f.t.Cleanup(taken.Release)
+	return taken
+}
+
+// fillShare takes byteCount of one share of sender, until it is released or the test ends.
+func (f *fixture) fillShare(sender string, kind admission.Kind, byteCount int64) *admission.Reservation {
+	taken := f.takeMemory(0)
+	require.NoError(f.t, taken.IdentifySender(sender, kind, kind))
+	require.True(f.t, taken.ReserveMemory(byteCount, 0))
+	return taken
+}
+
+func getTestOptions() testOptions {
+	options := testOptions{GetDefaultOptions(), api.GetDefaultOptions()}
 	options.RootAccessKeyID, options.RootSecretKey = rootCredentials.AccessKeyID, rootCredentials.SecretAccessKey
 	options.ClusterSecret, options.Domain = []byte("cluster secret"), "s3.test"
 	return options
 }
 
-func startFixture(t testing.TB, edits ...func(*Options)) *fixture {
+func startFixture(t testing.TB, edits ...func(*testOptions)) *fixture {
 	options := getTestOptions()
 	for _, edit := range edits {
 		edit(&options)
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	f := &fixture{t: t, store: newMemoryStore(), address: listener.Addr().String(), credentials: rootCredentials}
+	f := &fixture{t: t, options: options, store: newMemoryStore(), address: listener.Addr().String(), credentials: rootCredentials}
 	f.client = &http.Client{Transport: &http.Transport{DisableCompression: true}}
-	f.server = NewServer(f.store, eventlooptest.StartLoops(t, 2), options, slog.New(slog.DiscardHandler))
+	f.server = newTestServer(f.store, eventlooptest.StartLoops(t, 2), options)
+	f.memory = f.server.service.GetMemoryBudget()
 	served := make(chan error, 1)
 	go func() { served <- f.server.Serve(listener) }()
 	t.Cleanup(func() {
@@ -228,7 +266,7 @@ func startFixture(t testing.TB, edits ...func(*Options)) *fixture {
 		_ = listener.Close()
 		require.NoError(t, <-served)
 		require.Zero(t, f.server.requestCount.Load())
-		require.Zero(t, f.server.memory.usedBytes.Load())
+		require.Zero(t, f.memory.GetUsedBytes())
 	})
 	return f
 }

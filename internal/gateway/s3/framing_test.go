@@ -38,7 +38,7 @@ func TestBodyWithAmbiguousFramingStoresNothing(t *testing.T) {
 }
 
 func TestSlowDocumentsHoldOnlyTheMemoryOfTheirBytes(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes = 16 << 20 })
+	f := startFixture(t, func(options *testOptions) { options.MaxBufferedBytes = 16 << 20 })
 	document := "<Delete><Object><Key>a</Key></Object>" + strings.Repeat(" ", 1<<20) + "</Delete>"
 	text := f.encodeSigned("POST", "/bucket?delete", document)
 	var slow []*rawConnection

@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"encoding/xml"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -17,9 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/platform/eventloop"
-	"tenure/internal/platform/sched"
-
+	"tenure/internal/gateway/api"
 	"tenure/internal/gateway/sigv4"
 )
 
@@ -31,8 +28,16 @@ func (noDeadlines) SetWriteDeadline(time.Time) error { return nil }
 
 const fuzzTimestamp = "20270101T000000Z"
 
+func (r *request) authenticateAsRoot(t *testing.T) {
+	require.NoError(t, r.api.AuthenticatePassword([]byte(rootCredentials.AccessKeyID), []byte(rootCredentials.SecretAccessKey), r.startedAt))
+}
+
 func newFuzzRequest(method, target, body string) *request {
-	r := NewServer(newMemoryStore(), &eventloop.Pool{System: sched.NewSystem()}, getTestOptions(), slog.New(slog.DiscardHandler)).acquireRequest(noDeadlines{}, &peer{isLocal: true})
+	return newStoreRequest(newMemoryStore(), method, target, body)
+}
+
+func newStoreRequest(store api.Store, method, target, body string) *request {
+	r := newServerWithoutLoops(store, getTestOptions()).acquireRequest(noDeadlines{}, &peer{isLocal: true})
 	r.method, r.target, r.body, r.contentLength = []byte(method), []byte(target), strings.NewReader(body), int64(len(body))
 	r.presentFields = 1 << fieldContentLength
 	r.startedAt, _ = time.Parse(sigv4.TimeFormat, fuzzTimestamp)
@@ -50,7 +55,7 @@ func FuzzAuthentication(f *testing.F) {
 	f.Fuzz(func(t *testing.T, target, headers string) {
 		r := newFuzzRequest("GET", target, "")
 		if r.parseHeaderBlock([]byte(headers)) == nil && r.route() == nil {
-			require.Error(t, cmp.Or(r.server.authenticator.authenticate(r), r.identity.authorize(permitAnyKey, &r.message, r.server.authenticator.store)))
+			require.Error(t, cmp.Or(r.server.authenticator.authenticate(r), r.api.Authorize(permitAnyKey, r.name)))
 		}
 	})
 }
@@ -71,7 +76,8 @@ func FuzzOperations(f *testing.F) {
 		if r.parseHeaderBlock([]byte(headers)) != nil || r.route() != nil {
 			return
 		}
-		r.identity = identity{accessKey: &r.server.authenticator.rootKey, signer: chunkSigner{key: sigv4.NewKey("", "", "")}}
+		r.authenticateAsRoot(t)
+		r.credentials.signer = chunkSigner{key: sigv4.NewKey("", "", "")}
 		err := r.operation.checkMessage(&r.message)
 		if err == nil {
 			err = r.operation.serve(r)

@@ -100,7 +100,7 @@ func (l *lifecycleDocument) convertRules() (rules []clustermap.LifecycleRule, er
 	return rules, nil
 }
 
-func (h bucketHandler) putLifecycle(r *request) error {
+func putLifecycle(r *request) error {
 	var configuration lifecycleDocument
 	if err := decodeBody(r, true, &configuration); err != nil {
 		return err
@@ -117,16 +117,16 @@ func (h bucketHandler) putLifecycle(r *request) error {
 		rules[index].HasVariableTransitionSize = transitionSize == variableTransitionSize
 	}
 	r.response.addHeader(fieldNames[fieldTransitionMinimumSize], transitionSize)
-	return h.store.SetLifecycleRules(r.getCaller(), r.name.Bucket, rules)
+	return r.api.SetLifecycleRules(r.name.Bucket, rules)
 }
 
-func (h bucketHandler) deleteLifecycle(r *request) error {
+func deleteLifecycle(r *request) error {
 	r.response.status = 204
-	return h.store.SetLifecycleRules(r.getCaller(), r.name.Bucket, nil)
+	return r.api.SetLifecycleRules(r.name.Bucket, nil)
 }
 
-func (h bucketHandler) getLifecycle(r *request) error {
-	bucket, err := h.store.GetBucket(r.name.Bucket)
+func getLifecycle(r *request) error {
+	bucket, err := r.api.GetBucket(r.name.Bucket)
 	if err != nil {
 		return err
 	}

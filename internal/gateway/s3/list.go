@@ -15,9 +15,6 @@ const (
 	skippedTokenPrefix = "."
 )
 
-// listHandler serves the listings of a bucket's objects and uploads.
-type listHandler struct{ store listStore }
-
 // listing is one page of a bucket listing, and the document that presents it.
 type listing struct {
 	*document
@@ -27,7 +24,7 @@ type listing struct {
 }
 
 // startListing fetches the page after input's markers, and writes the elements that all listings share.
-func (h listHandler) startListing(r *request, root, limitParameter string, input object.ListInput) (page *listing, err error) {
+func startListing(r *request, root, limitParameter string, input object.ListInput) (page *listing, err error) {
 	input.Bucket, input.Prefix, input.Delimiter = r.name.Bucket, r.query.getParameter("prefix"), r.query.getParameter("delimiter")
 	requestedLimit, err := r.query.parseCountParameter(limitParameter, maxPageSize, math.MaxInt32)
 	if err != nil {
@@ -40,13 +37,7 @@ func (h listHandler) startListing(r *request, root, limitParameter string, input
 	}
 	r.client.markBulk()
 	page = &listing{input: input, isEncoded: encoding != ""}
-	if input.Limit == 0 {
-		_, err = h.store.GetBucket(input.Bucket)
-	} else {
-		input.AccessKeyID, input.Client, input.Authorization = r.identity.accessKey.ID, &r.client, r.identity.authorization
-		page.result, err = h.store.ListEntries(&input)
-	}
-	if err != nil {
+	if page.result, err = r.api.ListEntries(&input); err != nil {
 		return nil, err
 	}
 	page.document = r.response.startDocument(root)
@@ -121,9 +112,9 @@ func (l *listing) addObjectDetails(entry *object.ListEntry, hasOwner bool) {
 	}
 }
 
-func (h listHandler) listObjectsV1(r *request) error {
+func listObjectsV1(r *request) error {
 	const root = "ListBucketResult"
-	page, err := h.startListing(r, root, "max-keys", object.ListInput{After: r.query.getParameter("marker")})
+	page, err := startListing(r, root, "max-keys", object.ListInput{After: r.query.getParameter("marker")})
 	if err != nil {
 		return err
 	}
@@ -135,7 +126,7 @@ func (h listHandler) listObjectsV1(r *request) error {
 	return nil
 }
 
-func (h listHandler) listObjectsV2(r *request) error {
+func listObjectsV2(r *request) error {
 	const root = "ListBucketResult"
 	if listType := r.query.getParameter("list-type"); listType != "2" {
 		return newArgumentError("list-type must be 2, not %.100q.", listType)
@@ -150,7 +141,7 @@ func (h listHandler) listObjectsV2(r *request) error {
 		}
 		input.After, input.IsAfterSkipped = string(lastKey), isSkipped
 	}
-	page, err := h.startListing(r, root, "max-keys", input)
+	page, err := startListing(r, root, "max-keys", input)
 	if err != nil {
 		return err
 	}
@@ -170,7 +161,7 @@ func (h listHandler) listObjectsV2(r *request) error {
 }
 
 // listVersions presents each object as the only version, "null", of its key.
-func (h listHandler) listVersions(r *request) error {
+func listVersions(r *request) error {
 	const root = "ListVersionsResult"
 	keyMarker, versionMarker := r.query.getParameter("key-marker"), r.query.getParameter("version-id-marker")
 	if keyMarker == "" && versionMarker != "" {
@@ -178,7 +169,7 @@ func (h listHandler) listVersions(r *request) error {
 	} else if err := checkVersionID(versionMarker); err != nil {
 		return err
 	}
-	page, err := h.startListing(r, root, "max-keys", object.ListInput{After: keyMarker})
+	page, err := startListing(r, root, "max-keys", object.ListInput{After: keyMarker})
 	if err != nil {
 		return err
 	}
@@ -196,13 +187,13 @@ func (h listHandler) listVersions(r *request) error {
 	return nil
 }
 
-func (h listHandler) listUploads(r *request) error {
+func listUploads(r *request) error {
 	const root = "ListMultipartUploadsResult"
 	input := object.ListInput{Uploads: true, After: r.query.getParameter("key-marker")}
 	if input.After != "" {
 		input.AfterUploadID = r.query.getParameter("upload-id-marker")
 	}
-	page, err := h.startListing(r, root, "max-uploads", input)
+	page, err := startListing(r, root, "max-uploads", input)
 	if err != nil {
 		return err
 	}

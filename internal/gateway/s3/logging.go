@@ -11,7 +11,7 @@ import (
 // describeRequest returns the access log's entry for r, whose response is complete. failure is nil for a success.
 func describeRequest(r *request, failure *apiError, duration time.Duration) accesslog.Entry {
 	entry := accesslog.Entry{
-		Time: r.startedAt, Duration: duration, KeyID: r.identity.claimedKeyID, Authentication: r.identity.method,
+		Time: r.startedAt, Duration: duration, KeyID: r.api.GetClaimedKeyID(), Authentication: r.credentials.method,
 		Address: r.peer.address, ForwardedFor: r.fields[fieldForwardedFor],
 		Operation: r.operation.name, Bucket: r.name.Bucket, Key: removeCredentials(r.name.Key),
 		IfMatch: r.fields[fieldIfMatch], IfNoneMatch: r.fields[fieldIfNoneMatch],

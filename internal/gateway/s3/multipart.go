@@ -17,12 +17,9 @@ import (
 
 const (
 	maxUploadIDBytes = 128
-	// conditionSeparator does not occur in the Store's upload IDs.
+	// conditionSeparator does not occur in the store's upload IDs.
 	conditionSeparator = "."
 )
-
-// uploadHandler serves the operations on one multipart upload.
-type uploadHandler struct{ store uploadStore }
 
 type completeDocument struct {
 	XMLName xml.Name
@@ -72,7 +69,7 @@ func parsePartNumber(m *message) (int32, error) {
 	return int32(number), nil
 }
 
-func (h uploadHandler) createUpload(r *request) error {
+func createUpload(r *request) error {
 	headers, err := collectStoredHeaders(&r.message)
 	if err != nil {
 		return err
@@ -81,7 +78,7 @@ func (h uploadHandler) createUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	uploadID, err := h.store.CreateUpload(new(r.getWrite()), object.Attributes{Headers: headers, Checksum: requested})
+	uploadID, err := r.api.CreateUpload(new(r.getWrite()), object.Attributes{Headers: headers, Checksum: requested})
 	if err != nil {
 		return err
 	}
@@ -89,7 +86,7 @@ func (h uploadHandler) createUpload(r *request) error {
 		r.response.addHeader(fieldNames[fieldChecksumAlgorithm], requested.Algorithm)
 		r.response.addChecksumType(requested)
 	}
-	addAbortDate(r, h.store, r.startedAt.UnixMilli())
+	addAbortDate(r, r.startedAt.UnixMilli())
 	body := r.response.startDocument("InitiateMultipartUploadResult")
 	body.addText("Bucket", r.name.Bucket)
 	body.addText("Key", r.name.Key)
@@ -121,47 +118,47 @@ func parsePartName(m *message) (part object.PartName, err error) {
 	return part, err
 }
 
-func (h uploadHandler) uploadPart(r *request) error {
+func uploadPart(r *request) error {
 	part, err := parsePartName(&r.message)
 	if err != nil {
 		return err
 	}
 	_, err = storeBody(r, "", func(body object.Body, size int64) (object.WriteResult, error) {
-		return h.store.UploadPart(&object.PartInput{Write: r.getWrite(), PartName: part, Body: body, Size: size, RequireChecksum: r.payload.requireChecksum})
+		return r.api.UploadPart(&object.PartInput{Write: r.getWrite(), PartName: part, Body: body, Size: size, RequireChecksum: r.payload.requireChecksum})
 	})
 	return err
 }
 
-func (h uploadHandler) copyPart(r *request) error {
+func copyPart(r *request) error {
 	part, err := parsePartName(&r.message)
 	if err != nil {
 		return err
 	}
 	source, err := parseCopySource(r)
 	if err == nil {
-		err = r.memory.grow(maxReadBufferBytes)
+		err = r.api.Memory.Grow(maxReadBufferBytes)
 	}
 	if err != nil {
 		return err
 	}
-	result, err := h.store.UploadPartCopy(&object.PartCopyInput{Write: r.getWrite(), PartName: part, Source: *source})
+	result, err := r.api.UploadPartCopy(&object.PartCopyInput{Write: r.getWrite(), PartName: part, Source: *source})
 	if err == nil {
 		r.response.addCopyResult("CopyPartResult", result)
 	}
 	return err
 }
 
-func (h uploadHandler) abortUpload(r *request) error {
+func abortUpload(r *request) error {
 	uploadID, err := parseUploadID(&r.message)
 	if err != nil {
 		return err
 	}
 	write := r.getWrite()
 	r.response.status = 204
-	return h.store.AbortUpload(&write, uploadID)
+	return r.api.AbortUpload(&write, uploadID)
 }
 
-func (h uploadHandler) completeUpload(r *request) (err error) {
+func completeUpload(r *request) (err error) {
 	input := object.CompleteInput{Write: r.getWrite(), StartProgress: func() { r.startProgress() }}
 	if input.UploadID, err = parseUploadID(&r.message); err != nil {
 		return err
@@ -180,15 +177,15 @@ func (h uploadHandler) completeUpload(r *request) (err error) {
 	if input.Parts, err = convertParts(&r.message, listed.Parts); err != nil {
 		return err
 	}
-	// The Store takes an ExpectedSize of 0 for none. It verifies the parts' ETags, and only the last part can be empty.
+	// The store takes an ExpectedSize of 0 for none. It verifies the parts' ETags, and only the last part can be empty.
 	if r.hasField(fieldObjectSize) && input.ExpectedSize == 0 && !(object.ETag{Digest: md5.Sum(nil)}).Matches(input.Parts[0].ETag) {
 		return object.ErrChecksumMismatch
 	}
-	result, err := h.store.CompleteUpload(&input)
+	result, err := r.api.CompleteUpload(&input)
 	if err != nil {
 		return err
 	}
-	addExpiration(r, h.store, result.ModifiedAt)
+	addExpiration(r, result.ModifiedAt)
 	body := r.response.startDocument("CompleteMultipartUploadResult")
 	body.addText("Location", formatLocation(r))
 	body.addText("Bucket", r.name.Bucket)
@@ -240,7 +237,7 @@ func convertParts(m *message, listed []completedPart) (parts []object.CompletedP
 	}
 	parts = make([]object.CompletedPart, len(listed))
 	for index, part := range listed {
-		// The Store compares the ETag as it does a condition, which may be a wildcard or a list.
+		// The store compares the ETag as it does a condition, which may be a wildcard or a list.
 		if part.PartNumber < 1 || part.PartNumber > object.MaxPartNumber || strings.ContainsAny(part.ETag, "*,") {
 			return nil, object.ErrInvalidPart
 		}
@@ -277,7 +274,7 @@ func parsePartChecksum(m *message, part *completedPart) (parsed object.Checksum,
 	return parsed, err
 }
 
-func (h uploadHandler) listParts(r *request) error {
+func listParts(r *request) error {
 	uploadID, err := parseUploadID(&r.message)
 	if err != nil {
 		return err
@@ -290,14 +287,14 @@ func (h uploadHandler) listParts(r *request) error {
 	if err != nil {
 		return err
 	}
-	upload, parts, isTruncated, err := h.store.ListParts(r.getLookup(), uploadID, int32(marker), max(limit, 1))
+	upload, parts, isTruncated, err := r.api.ListParts(r.name, uploadID, int32(marker), max(limit, 1))
 	if err != nil {
 		return err
 	}
 	if limit == 0 {
 		parts, isTruncated = nil, false
 	}
-	addAbortDate(r, h.store, upload.InitiatedAt)
+	addAbortDate(r, upload.InitiatedAt)
 	body := r.response.startDocument("ListPartsResult")
 	body.addText("Bucket", r.name.Bucket)
 	body.addText("Key", r.name.Key)

@@ -18,19 +18,12 @@ const (
 	maxPageSize            = 1000
 	maxClockSkew           = 15 * time.Minute
 	maxPresignedLifetime   = 7 * 24 * time.Hour
-	// deleteConcurrency is the count of keys that one DeleteObjects request deletes at a time.
-	deleteConcurrency = 1000
 	// minBytesPerSecond is the lowest rate of a body transfer. See Options.StallTimeout.
 	minBytesPerSecond = 4 << 10
 )
 
 // Options configures a Server.
 type Options struct {
-	// RootAccessKeyID and RootSecretKey are an administrator's credential. It is disabled if either is empty.
-	RootAccessKeyID string
-	RootSecretKey   string
-	// ClusterSecret is the input of accesskey.ResolveSecret for the keys that the Store finds.
-	ClusterSecret []byte
 	// Domain enables virtual-host style: the host "<bucket>.<Domain>" names a bucket.
 	Domain string
 	// Region is reported to clients. Signatures for any region are accepted.
@@ -42,16 +35,13 @@ type Options struct {
 	// AccessLog, if set, receives a line for each request.
 	AccessLog *accesslog.Log
 
-	// RecordRefusal, if set, is called for each request that the limits below refuse. Its arguments are empty unless the request was authorized.
+	// RecordRefusal, if set, is called for each request that is refused for a limit of connections or memory. Its arguments are empty unless the request was authorized.
 	RecordRefusal func(accessKey, bucket string)
 
 	// MaxConnections is the count of open connections at which idle ones are closed. If there are none, a new one gets 503 and is closed.
 	MaxConnections int
 	// SpareConnections is how many connections above MaxConnections are accepted for that answer. Others wait in the backlog.
 	SpareConnections int
-	// MaxBufferedBytes bounds the estimated memory of the reads, listings and received
-	// bodies in flight. The Store bounds the memory of the content that it writes.
-	MaxBufferedBytes int64
 
 	// HeaderTimeout bounds the TLS handshake and the transmission of a request's headers.
 	HeaderTimeout time.Duration
@@ -67,14 +57,13 @@ type Options struct {
 	RequestTimeout time.Duration
 }
 
-// GetDefaultOptions returns the production settings, with no credential.
+// GetDefaultOptions returns the production settings.
 func GetDefaultOptions() Options {
 	return Options{
 		Region:           "us-east-1",
 		MaxConnections:   32768,
 		ProgressInterval: 15 * time.Second,
 		SpareConnections: 1024,
-		MaxBufferedBytes: 2 << 30,
 		HeaderTimeout:    20 * time.Second,
 		IdleTimeout:      2 * time.Hour,
 		StallTimeout:     30 * time.Second,

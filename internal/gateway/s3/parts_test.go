@@ -24,9 +24,10 @@ func (*countingUploadStore) UploadPart(*object.PartInput) (object.WriteResult, e
 }
 
 func TestPartMakesNoCallBeforeItsAdmission(t *testing.T) {
-	r, store := newFuzzRequest("PUT", "/bucket/key?uploadId=u&partNumber=1", "body"), &countingUploadStore{memoryStore: newMemoryStore()}
+	store := &countingUploadStore{memoryStore: newMemoryStore()}
+	r := newStoreRequest(store, "PUT", "/bucket/key?uploadId=u&partNumber=1", "body")
 	require.NoError(t, r.route())
-	r.identity.accessKey = &r.server.authenticator.rootKey
-	require.ErrorIs(t, uploadHandler{store}.uploadPart(r), object.ErrOverloaded)
+	r.authenticateAsRoot(t)
+	require.ErrorIs(t, uploadPart(r), object.ErrOverloaded)
 	require.Zero(t, store.listCount)
 }

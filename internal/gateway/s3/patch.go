@@ -17,14 +17,8 @@ var (
 	errPatchTooLarge  = newError(400, "PatchLimitExceeded", "The patch has more than %d bytes.", object.MaxPatchBytes)
 )
 
-type patchStore interface {
-	PatchObject(input *object.PatchInput) (object.WriteResult, error)
-}
-
-// patchHandler serves PATCH, which S3 does not have. The key's owner parses and applies the patch.
-type patchHandler struct{ store patchStore }
-
-func (h patchHandler) patchObject(r *request) error {
+// patchObject serves PATCH, which S3 does not have. The key's owner parses and applies the patch.
+func patchObject(r *request) error {
 	mediaType, _, _ := bytes.Cut(r.fields[fieldContentType], []byte(";"))
 	switch {
 	case !bytes.EqualFold(bytes.TrimSpace(mediaType), []byte(patchMediaType)):
@@ -36,7 +30,7 @@ func (h patchHandler) patchObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	result, err := h.store.PatchObject(&object.PatchInput{Write: r.getWrite(), Patch: patch})
+	result, err := r.api.PatchObject(&object.PatchInput{Write: r.getWrite(), Patch: patch})
 	if detailed, ok := errors.AsType[*object.DetailedError](err); ok {
 		refusal := convertError(detailed.Cause)
 		return newError(refusal.status, refusal.code, "The patch changed nothing: %s.", detailed.Message)
@@ -56,7 +50,7 @@ func readPatch(r *request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.memory.grow(body.size); err != nil {
+	if err := r.api.Memory.Grow(body.size); err != nil {
 		return nil, err
 	}
 	// The spare byte lets ReadFull reach the end of the body, where it is verified.

@@ -11,8 +11,7 @@ import (
 	"io"
 	"strings"
 
-	"github.com/zeebo/xxh3"
-
+	"tenure/internal/gateway/api"
 	"tenure/internal/gateway/sigv4"
 	"tenure/internal/object"
 	"tenure/internal/object/checksum"
@@ -35,7 +34,7 @@ type payload struct {
 	chunks              chunkReader
 	digest              [sha256.Size]byte
 	md5Job              md5batch.Job
-	contentHash         xxh3.Hasher
+	fingerprint         api.BodyFingerprint
 }
 
 type payloadState struct {
@@ -66,8 +65,8 @@ func openPayload(r *request, hasChecksum bool) (*payload, error) {
 	}
 	p.md5Hash.Reset()
 	p.sha256Hash.Reset()
-	p.contentHash.Reset()
-	if err := p.selectFormat(&r.message, &r.identity.signer); err != nil {
+	p.fingerprint.Reset()
+	if err := p.selectFormat(&r.message, &r.credentials.signer); err != nil {
 		return nil, err
 	}
 	if p.source != &p.chunks {
@@ -236,7 +235,7 @@ func (p *payload) Read(data []byte) (int, error) {
 	return count, nil
 }
 
-// ReadBuffered returns the whole body, once it is verified. The bytes are valid until the Store returns.
+// ReadBuffered returns the whole body, once it is verified. The bytes are valid until the store returns.
 // It returns nil and no error if the body has not been received whole. Read must then be used.
 func (p *payload) ReadBuffered() ([]byte, error) {
 	r := p.request
@@ -266,7 +265,7 @@ func (p *payload) ReadBuffered() ([]byte, error) {
 // decodeReceived replaces the received bytes with their content, without the aws-chunked framing. It sets p.err.
 func (p *payload) decodeReceived() []byte {
 	r := p.request
-	if p.err = r.memory.grow(int64(buffer.GetCapacity(int(p.size)))); p.err != nil {
+	if p.err = r.api.Memory.Grow(int64(buffer.GetCapacity(int(p.size)))); p.err != nil {
 		return nil
 	}
 	decoded := buffer.Allocate(int(p.size))
@@ -277,7 +276,7 @@ func (p *payload) decodeReceived() []byte {
 }
 
 func (p *payload) updateHashes(data []byte) {
-	_, _ = p.contentHash.Write(data)
+	p.fingerprint.AddBytes(data)
 	if p.pipeline != nil {
 		p.pipeline.addBytes(data)
 	} else if p.md5Queue == nil {
@@ -336,5 +335,5 @@ func (p *payload) GetDigests() ([md5.Size]byte, object.Checksum) {
 
 // GetFingerprint implements object.Body.
 func (p *payload) GetFingerprint() uint64 {
-	return xxh3.HashSeed(p.expectedChecksum, p.contentHash.Sum64())
+	return p.fingerprint.GetSum(p.expectedChecksum)
 }

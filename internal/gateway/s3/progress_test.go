@@ -27,7 +27,7 @@ func simulateCopy(source *object.CopySource) (err error) {
 
 func TestLongCopyKeepsTheConnectionOfAnSDKBusy(t *testing.T) {
 	const source, invocationID = "x-amz-copy-source: /bucket/source", "amz-sdk-invocation-id: id"
-	f := startFixture(t, func(options *Options) { options.ProgressInterval = 0 })
+	f := startFixture(t, func(options *testOptions) { options.ProgressInterval = 0 })
 	client := awss3.New(awss3.Options{
 		BaseEndpoint: aws.String("http://" + f.address), Region: testRegion, UsePathStyle: true, RetryMaxAttempts: 1, HTTPClient: f.client,
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return rootCredentials, nil }),
@@ -80,7 +80,7 @@ func (f *fixture) holdCopy(result error, headers ...string) (connection *rawConn
 }
 
 func TestLongCopySendsInterimResponsesToClientsThatSkipThem(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.ProgressInterval = time.Millisecond })
+	f := startFixture(t, func(options *testOptions) { options.ProgressInterval = time.Millisecond })
 	for result, expectedStatus := range map[error]int{nil: 200, object.ErrPreconditionFailed: 412} {
 		connection, release := f.holdCopy(result, map[int]string{200: "user-agent: MinIO (linux; amd64) minio-go/v7.0.90 mc/1", 412: "user-agent: curl/8.0.0"}[expectedStatus])
 		for range 5 {
@@ -118,13 +118,13 @@ func TestLongCopyKeepsTheRateThatTheSDKForCppNeeds(t *testing.T) {
 
 // s5cmd uses that SDK, and its version of Go fails at the sixth interim response.
 func TestLongCopyOfTheFirstSDKForGoGetsNoInterimResponse(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.ProgressInterval = 0 })
+	f := startFixture(t, func(options *testOptions) { options.ProgressInterval = 0 })
 	connection := f.openConnection().sendText(f.encodeSigned("PUT", "/bucket/key", "", "x-amz-copy-source: /bucket/source", "user-agent: aws-sdk-go/1.44.298 (go1.23.4)"))
 	require.Contains(t, connection.readReply().requireStatus(t, 200, "").body, "  <CopyObjectResult")
 }
 
 func TestLongCopyKeepsTheConnectionOfAnyClientBusy(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.ProgressInterval = 0 })
+	f := startFixture(t, func(options *testOptions) { options.ProgressInterval = 0 })
 	connection, release := f.holdCopy(nil)
 	defer release()
 	require.NoError(t, connection.SetReadDeadline(time.Now().Add(2*progressCheckInterval)))
@@ -134,7 +134,7 @@ func TestLongCopyKeepsTheConnectionOfAnyClientBusy(t *testing.T) {
 
 // curl reports only the status, whichever header holds its request ID.
 func TestLongCopyOfCurlWithAnInvocationIDKeepsItsStatus(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.ProgressInterval = 0 })
+	f := startFixture(t, func(options *testOptions) { options.ProgressInterval = 0 })
 	connection, release := f.holdCopy(nil, "user-agent: curl/8.0.0", "amz-sdk-invocation-id: id")
 	defer release()
 	connection.readReply().requireStatus(t, 100, "")

@@ -22,7 +22,7 @@ const (
 
 func TestSteadyChunkedUploadIsNotCutOff(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, func(options *Options) { options.StallTimeout = steadyStallTimeout })
+	f := startFixture(t, func(options *testOptions) { options.StallTimeout = steadyStallTimeout })
 	// The first bytes make the buffer large. Each later step ends with the next chunk's header, so the decoder has no reason to return.
 	chunkHeader := fmt.Sprintf("\r\n%x\r\n", steadyStepBytes)
 	connection := f.openConnection().sendText(formatPaddedHead("PUT /bucket/key", rootBasicHeader+"\r\nTransfer-Encoding: chunked"))
@@ -37,7 +37,7 @@ func TestSteadyChunkedUploadIsNotCutOff(t *testing.T) {
 func TestSteadyDownloadIsNotCutOff(t *testing.T) {
 	t.Parallel()
 	const contentBytes = 16 << 20
-	f := startFixture(t, func(options *Options) { options.StallTimeout = steadyStallTimeout })
+	f := startFixture(t, func(options *testOptions) { options.StallTimeout = steadyStallTimeout })
 	f.sendSigned("PUT", "/bucket/large", strings.Repeat("a", contentBytes), unsignedPayloadHeader).requireStatus(t, 200, "")
 	connection := f.openConnection()
 	require.NoError(t, connection.SetReadBuffer(64<<10))
@@ -54,7 +54,7 @@ func TestSteadyDownloadIsNotCutOff(t *testing.T) {
 }
 
 func TestConnectionsWithoutInputAreClosedBeforeAClientsIdleOne(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.MaxConnections, options.SpareConnections = 8, 1 })
+	f := startFixture(t, func(options *testOptions) { options.MaxConnections, options.SpareConnections = 8, 1 })
 	text, client := f.encodeSigned("GET", "/", ""), f.openConnection()
 	client.sendText(text).readReply().requireStatus(t, 200, "")
 	time.Sleep(minIdleTime)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"tenure/internal/gateway/api"
 	"tenure/internal/object"
 )
 
@@ -27,35 +28,26 @@ type byteRange struct {
 	partNumber int32
 }
 
-// readHandler serves the operations that read one object.
-type readHandler struct{ store readStore }
-
 // getObject serves GetObject and HeadObject.
-func (h readHandler) getObject(r *request) (err error) {
-	initialBytes := r.memory.byteCount
+func getObject(r *request) (err error) {
+	initialBytes := r.api.Memory.GetByteCount()
 	for range maxReadAttempts {
-		if err = h.readCurrentVersion(r, initialBytes); !errors.Is(err, object.ErrSuperseded) {
+		if err = readCurrentVersion(r, initialBytes); !errors.Is(err, object.ErrSuperseded) {
 			break
 		}
 		if r.response.reset(); !errors.Is(err, errVersionReleased) {
-			r.memory.shrink(r.memory.byteCount - initialBytes)
+			r.api.Memory.ReleaseMemory(r.api.Memory.GetByteCount() - initialBytes)
 		}
 	}
 	return err
 }
 
-// findVersion includes the writer only for an authenticated HEAD. A GET stays cheaper, and an anonymous reader learns no key ID.
-func (h readHandler) findVersion(r *request) (*object.Object, error) {
-	if string(r.method) == http.MethodHead && r.identity.accessKey != nil {
-		lookup := r.getLookup()
-		lookup.IncludeWriter = true
-		return h.store.LookUpObject(lookup)
+func readCurrentVersion(r *request, initialBytes int64) error {
+	kind := api.LookupContent
+	if string(r.method) == http.MethodHead { // A GET stays cheaper without the writer.
+		kind = api.LookupWriter
 	}
-	return h.store.LookUpObject(r.getLookup())
-}
-
-func (h readHandler) readCurrentVersion(r *request, initialBytes int64) error {
-	version, err := h.findVersion(r)
+	version, err := r.api.LookUpObject(r.name, kind)
 	if err != nil {
 		return err
 	}
@@ -84,9 +76,9 @@ func (h readHandler) readCurrentVersion(r *request, initialBytes int64) error {
 	if err := addStoredHeaders(r, version.Attributes.Headers); err != nil {
 		return err
 	}
-	addExpiration(r, h.store, version.ModifiedAt)
+	addExpiration(r, version.ModifiedAt)
 	output.addHeader("Accept-Ranges", "bytes")
-	if !r.identity.isSigned() || r.isPublicRead() {
+	if !r.credentials.isSigned() || r.isPublicRead() {
 		// A browser resends Basic credentials by itself, so a stored page must not run scripts with the gateway's origin.
 		output.addHeader("Content-Security-Policy", "sandbox")
 	}
@@ -109,7 +101,7 @@ func (h readHandler) readCurrentVersion(r *request, initialBytes int64) error {
 	if version, err = reserveDownload(r, version, initialBytes+min(selected.length, maxReadBufferBytes)); err != nil {
 		return err
 	}
-	content, err := h.store.DownloadObject(r.getLookup(), version, selected.offset, selected.length)
+	content, err := r.api.DownloadObject(r.name, version, selected.offset, selected.length)
 	if err == nil {
 		output.content = content
 	}
@@ -120,15 +112,15 @@ func (h readHandler) readCurrentVersion(r *request, initialBytes int64) error {
 // Pieces that are not yet charged must be unreachable during a wait for memory, so it then returns errVersionReleased.
 func reserveDownload(r *request, version *object.Object, totalBytes int64) (*object.Object, error) {
 	extraPieceBytes := pieceBytes * int64(max(0, len(version.Pieces)-includedPieceCount))
-	switch missingBytes := totalBytes + extraPieceBytes - r.memory.byteCount; {
+	switch missingBytes := totalBytes + extraPieceBytes - r.api.Memory.GetByteCount(); {
 	case missingBytes <= 0:
 		return version, nil
 	case extraPieceBytes == 0:
-		return version, r.memory.grow(missingBytes)
-	case r.memory.reserveMemory(missingBytes, 0):
+		return version, r.api.Memory.Grow(missingBytes)
+	case r.api.Memory.ReserveMemory(missingBytes, 0):
 		return version, nil
 	default:
-		return nil, cmp.Or(r.memory.grow(missingBytes), errVersionReleased)
+		return nil, cmp.Or(r.api.Memory.Grow(missingBytes), errVersionReleased)
 	}
 }
 
@@ -163,8 +155,8 @@ func parseRange(header []byte, size int64) (byteRange, error) {
 }
 
 // getObjectTagging reports no tags, which is accurate because a write with tags is refused.
-func (h readHandler) getObjectTagging(r *request) error {
-	if _, err := h.store.LookUpObject(r.getLookup()); err != nil {
+func getObjectTagging(r *request) error {
+	if _, err := r.api.LookUpObject(r.name, api.LookupAttributes); err != nil {
 		return err
 	}
 	body := r.response.startDocument("Tagging")
@@ -174,12 +166,12 @@ func (h readHandler) getObjectTagging(r *request) error {
 }
 
 // getObjectACL describes the effect of grants and public prefixes as the closest ACL.
-func (h readHandler) getObjectACL(r *request) error {
-	if _, err := h.store.LookUpObject(r.getLookup()); err != nil {
+func getObjectACL(r *request) error {
+	if _, err := r.api.LookUpObject(r.name, api.LookupAttributes); err != nil {
 		return err
 	}
-	publicVersion, err := h.store.FindPublicPrefix(r.name)
-	r.response.addACL(publicVersion != 0)
+	isPublic, err := r.server.service.IsPublic(r.name)
+	r.response.addACL(isPublic)
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/gateway/admission"
 	"tenure/internal/object"
 )
 
@@ -42,26 +43,26 @@ func TestRangeReadDoesNotKeepThePiecesOfOtherRanges(t *testing.T) {
 
 func TestDownloadIsChargedForItsPieces(t *testing.T) {
 	const limitBytes, expectedBytes = 16 << 20, maxReadBufferBytes + object.MaxPartNumber*unsafe.Sizeof(object.Piece{})
-	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes = limitBytes })
+	f := startFixture(t, func(options *testOptions) { options.MaxBufferedBytes = limitBytes })
 	f.storeFragmentedObject(object.MaxPartNumber, 200)
 	var lookupCount, chargedBytes atomic.Int64
 	f.store.setIntercept(func(operation string, _ object.Name) error {
-		if chargedBytes.Store(f.server.memory.usedBytes.Load()); operation == "head" {
+		if chargedBytes.Store(f.memory.GetUsedBytes()); operation == "head" {
 			lookupCount.Add(1)
 		}
 		return nil
 	})
 	f.sendSigned("GET", "/bucket/key", "").requireStatus(t, 200, "")
-	require.InDelta(t, int64(expectedBytes), chargedBytes.Load(), requestBytes)
+	require.InDelta(t, int64(expectedBytes), chargedBytes.Load(), admission.RequestBytes)
 	require.EqualValues(t, 1, lookupCount.Swap(0))
 
 	// A download that waits for memory releases its version, and repeats the lookup.
-	waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() == 0 })
-	f.server.memory.usedBytes.Add(limitBytes * 15 / 16)
+	waitUntil(t, func() bool { return f.memory.GetUsedBytes() == 0 })
+	taken := f.takeMemory(limitBytes * 15 / 16)
 	connection := f.openConnection().sendText(f.encodeSigned("GET", "/bucket/key", ""))
-	waitUntil(t, func() bool { return f.server.memory.waitingBytes.Load() > 0 })
-	f.server.memory.usedBytes.Add(-limitBytes * 15 / 16)
+	waitUntil(t, func() bool { return f.memory.GetWaitingBytes() > 0 })
+	taken.Release()
 	connection.readReply().requireStatus(t, 200, "")
-	require.InDelta(t, int64(expectedBytes), chargedBytes.Load(), requestBytes)
+	require.InDelta(t, int64(expectedBytes), chargedBytes.Load(), admission.RequestBytes)
 	require.EqualValues(t, 2, lookupCount.Load())
 }

@@ -5,20 +5,21 @@ import (
 	"io"
 	"os"
 
+	"tenure/internal/gateway/admission"
 	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
 )
 
 const (
-	// smallBodyBytes is the largest declared size of a body that is received whole before the Store is called.
-	smallBodyBytes = 256 << 10
+	// smallBodyBytes is the largest declared size of a body that is received whole before the store is called.
+	smallBodyBytes = admission.SmallBodyBytes
 	// maxSmallEncodedBytes limits such a body with its framing. It admits unsigned chunks of one byte.
 	maxSmallEncodedBytes = 8 * smallBodyBytes
 	// The buffer of a received body starts at this size at most, and grows by this factor when
 	// it is full. So a slow client holds little memory for the bytes that it has yet to send.
 	initialReceiveBytes = 32 << 10
 	receiveGrowthFactor = 4
-	// firstBufferBytes is what the Store, or readDocument, fills from a body before it charges any memory.
+	// firstBufferBytes is what the store, or readDocument, fills from a body before it charges any memory.
 	firstBufferBytes = 32 << 10
 )
 
@@ -30,7 +31,7 @@ type receivedBody struct {
 }
 
 // receiveBody receives the whole body if it is small, and sets the size of one that declares none, if necessary to object.UnknownSize.
-// So a slow client holds nothing in the Store, and a request that the Store refuses costs no hashing.
+// So a slow client holds nothing in the store, and a request that the store refuses costs no hashing.
 // It returns tooLarge if the size exceeds maxBytes.
 func (r *request) receiveBody(body *payload, maxBytes int64, tooLarge error) error {
 	switch {
@@ -39,11 +40,11 @@ func (r *request) receiveBody(body *payload, maxBytes int64, tooLarge error) err
 	case body.size > maxBytes:
 		return tooLarge
 	case body.size > smallBodyBytes:
-		if err := r.memory.grow(firstBufferBytes); err != nil {
+		if err := r.api.Memory.Grow(firstBufferBytes); err != nil {
 			return err
 		}
 	}
-	if err := r.inviteBody(); err != nil {
+	if err := r.sendContinue(); err != nil {
 		return err
 	}
 	switch {
@@ -102,7 +103,7 @@ func (r *request) receiveBytes(byteCount int) error {
 }
 
 func (r *request) growReceived(size int) error {
-	if err := r.memory.grow(int64(buffer.GetCapacity(size))); err != nil {
+	if err := r.api.Memory.Grow(int64(buffer.GetCapacity(size))); err != nil {
 		return err
 	}
 	grown := buffer.Allocate(size)
@@ -113,7 +114,7 @@ func (r *request) growReceived(size int) error {
 }
 
 func (r *request) releaseReceived() {
-	r.memory.shrink(int64(cap(r.received.data.GetBytes())))
+	r.api.Memory.ReleaseMemory(int64(cap(r.received.data.GetBytes())))
 	r.received.data.Release()
 	r.received = receivedBody{}
 }
@@ -134,7 +135,7 @@ func (r *request) readConnection(data []byte) (int, error) {
 	}
 	if r.holdsReadBuffer && framed.input.reader == nil {
 		r.holdsReadBuffer = false
-		r.memory.shrink(readBufferBytes)
+		r.api.Memory.ReleaseMemory(readBufferBytes)
 	}
 	switch r.isBodyBroken = err != nil && !errors.Is(err, io.EOF); {
 	case err == nil:

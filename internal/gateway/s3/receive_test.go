@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/gateway/admission"
 	"tenure/internal/object"
 )
 
@@ -25,17 +26,17 @@ func TestStoreIsCalledOnlyAfterASmallBodyHasArrived(t *testing.T) {
 	for _, text := range []string{f.encodeSigned("PUT", "/bucket/key", content), streaming.String()} {
 		callCount.Store(0)
 		connection := f.openConnection().sendText(text[:2000])
-		expectedBytes := int64(requestBytes + initialReceiveBytes)
+		expectedBytes := int64(admission.RequestBytes + initialReceiveBytes)
 		if text == streaming.String() { // Its framing exceeds smallBodyBytes, so it keeps the read buffer.
 			expectedBytes += readBufferBytes
 		}
-		waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() == expectedBytes })
+		waitUntil(t, func() bool { return f.memory.GetUsedBytes() == expectedBytes })
 		connection.sendText(text[2000 : len(text)-1])
-		waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() >= smallBodyBytes })
+		waitUntil(t, func() bool { return f.memory.GetUsedBytes() >= smallBodyBytes })
 		require.Zero(t, callCount.Load())
 		connection.sendText(text[len(text)-1:]).readReply().requireStatus(t, 200, "")
 		require.Equal(t, content, f.sendSigned("GET", "/bucket/key", "").body)
-		waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() == 0 })
+		waitUntil(t, func() bool { return f.memory.GetUsedBytes() == 0 })
 	}
 }
 

@@ -40,7 +40,7 @@ func (e apiError) setReason(reason RefusalReason) *apiError {
 func (r *request) recordFailure(failure *apiError) {
 	key := RefusalKey{Reason: failure.reason}
 	// A 401 for a request without credentials is the first step of Basic authentication.
-	isDenied := failure.status == http.StatusForbidden || failure.status == http.StatusUnauthorized && r.identity.method != methodAnonymous
+	isDenied := failure.status == http.StatusForbidden || failure.status == http.StatusUnauthorized && r.credentials.method != methodAnonymous
 	if key.Reason == notRefused && isDenied {
 		key.Reason = RefusalAccessDenied
 	}
@@ -52,18 +52,15 @@ func (r *request) recordFailure(failure *apiError) {
 	}
 	r.operation.counters.refusalCounts[key.Reason].Add(1)
 	if record := r.server.options.RecordRefusal; failure == errOverloaded && record != nil {
-		if key.AccessKey = r.memory.account.AccessKey; key.AccessKey != "" && r.denial == nil {
+		if key.AccessKey = r.api.Memory.GetSender(); key.AccessKey != "" && r.denial == nil {
 			key.Bucket = strings.Clone(r.name.Bucket)
 		}
 		record(key.AccessKey, key.Bucket)
 	}
 	if key.Reason == RefusalOverload {
-		return // The Store records these, with their bottleneck.
+		return // The store records these, with their bottleneck.
 	}
-	if accessKey := r.identity.accessKey; accessKey != nil {
-		key.AccessKey = accessKey.ID
-	}
-	if key.Reason != RefusalAccessDenied {
+	if key.AccessKey = r.api.GetPrincipal().GetID(); key.Reason != RefusalAccessDenied {
 		key.Bucket = strings.Clone(r.name.Bucket)
 	}
 	r.server.counters.refusals.AddEvent(key, time.Since(r.server.startedAt))

@@ -10,7 +10,7 @@ import (
 	"net"
 	"time"
 
-	"tenure/internal/cluster/clustermap"
+	"tenure/internal/gateway/api"
 	"tenure/internal/object"
 )
 
@@ -32,8 +32,8 @@ type requestState struct {
 	peer   *peer
 	client requestClient
 	body   io.Reader
-	// invitee is the client's connection while the client waits for "100 Continue".
-	invitee net.Conn
+	// continueConnection is the client's connection while the client waits for "100 Continue".
+	continueConnection net.Conn
 	// holdsReadBuffer is set while memory includes the connection's read buffer.
 	holdsReadBuffer bool
 	progress        progressReport
@@ -42,17 +42,15 @@ type requestState struct {
 	output                *bufio.Writer
 	timer                 transferTimer
 	startedAt, finishedAt time.Time
-	// arrivedAt is no later than the cluster time at which the request's head reached this machine (R16).
-	arrivedAt clustermap.ClusterTime
 
 	// id is the value of x-amz-request-id.
-	id        [16]byte
-	operation *operation
-	identity  identity
-	// denial is the result of deferDenial.
+	id          [16]byte
+	operation   *operation
+	credentials credentials
+	api         api.Request
+	// denial is the deferred denial of the operation's permission.
 	denial     error
 	isAdmitted bool
-	memory     reservation
 	received   receivedBody
 	putInput   object.PutInput
 }
@@ -63,7 +61,8 @@ func (s *Server) acquireRequest(connection deadlineSetter, client *peer) *reques
 		r = &request{server: s}
 	}
 	r.response.reset()
-	r.peer, r.operation, r.memory.budget, r.startedAt = client, &s.operations[0], &s.memory, time.Now()
+	r.peer, r.operation, r.api, r.startedAt = client, &s.operations[0], s.service.NewRequest(), time.Now()
+	r.api.Client = &r.client
 	r.timer = transferTimer{connection: connection, options: &s.options, expiresAt: r.startedAt.Add(s.options.RequestTimeout)}
 	var random [len(r.id) / 2]byte
 	binary.LittleEndian.PutUint64(random[:], rand.Uint64())
@@ -73,7 +72,7 @@ func (s *Server) acquireRequest(connection deadlineSetter, client *peer) *reques
 
 func (r *request) release() {
 	r.releaseReceived()
-	r.memory.release()
+	r.api.Memory.Release()
 	if r.isAdmitted {
 		r.server.requestCount.Add(-1)
 	}
@@ -84,8 +83,8 @@ func (r *request) release() {
 	}
 }
 
-// prepare performs every check that needs no body: parsing, authentication, routing and authorization.
-func (r *request) prepare() error {
+// prepareRequest performs every check that needs no body: parsing, authentication, routing and authorization.
+func (r *request) prepareRequest() error {
 	if err := r.route(); err != nil {
 		return err
 	}
@@ -95,7 +94,7 @@ func (r *request) prepare() error {
 	if err := r.operation.checkMessage(&r.message); err != nil {
 		return err
 	}
-	return r.deferDenial(r.identity.authorize(r.operation.permission, &r.message, r.server.authenticator.store))
+	return r.authorizeOperation()
 }
 
 // route selects the operation. It precedes authentication, so that a refused request is logged with its operation and key.
@@ -113,14 +112,14 @@ func (r *request) route() error {
 	return nil
 }
 
-// execute serves a request that prepare has accepted. The request counts as in flight until it is released.
+// execute serves a request that prepareRequest has accepted. The request counts as in flight until it is released.
 func (r *request) execute() error {
 	r.isAdmitted = true
 	r.server.requestCount.Add(1)
 	if r.denial != nil {
 		return r.serveDenied()
 	}
-	return r.serveAuthorized()
+	return r.serveOperation()
 }
 
 // finishResponse turns err, if any, into the response, and records the request.
@@ -152,25 +151,8 @@ func (r *request) finishResponse(err error) {
 	}
 }
 
-// getCaller identifies the authenticated sender and its request ID (P4).
-func (r *request) getCaller() object.Caller {
-	key := r.identity.accessKey
-	return object.Caller{
-		AccessKeyID: key.ID, Administrator: key.Administrator, Authorization: r.identity.authorization,
-		IdempotencyKey: string(r.getIdempotencyKey()), ArrivedAt: max(r.arrivedAt, 1), Denial: r.denial,
-	}
-}
-
-func (r *request) getLookup() object.LookupInput {
-	input := object.LookupInput{Name: r.name, Authorization: r.identity.authorization, Client: &r.client}
-	if key := r.identity.accessKey; key != nil {
-		input.AccessKeyID = key.ID
-	}
-	return input
-}
-
 func (r *request) getWrite() object.Write {
 	conditions := object.Conditions{IfMatch: string(r.fields[fieldIfMatch]), IfNoneMatch: string(r.fields[fieldIfNoneMatch])}
 	sent := getSentConditions(r.sentTagLists[0], conditions.IfMatch, conditions.IfNoneMatch)
-	return object.Write{Caller: r.getCaller(), Name: r.name, Conditions: conditions, SentConditions: sent, Client: &r.client}
+	return object.Write{Name: r.name, Conditions: conditions, SentConditions: sent}
 }

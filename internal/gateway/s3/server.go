@@ -1,8 +1,8 @@
-// Package s3 serves the S3 protocol over a Store: HTTP, authentication, grants,
+// Package s3 serves the S3 protocol over an api.Service: HTTP, signatures,
 // payload verification, XML and limits. It keeps no state that outlives a request.
 //
 // A header or query parameter that could change a request's meaning is either
-// implemented or answered with 501. A Store error that is not a definite refusal
+// implemented or answered with 501. An error that is not a definite refusal
 // is answered with 503, never with 404, 409 or 412.
 package s3
 
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/gateway/api"
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/logging"
 	"tenure/internal/platform/md5batch"
@@ -27,8 +28,8 @@ const (
 // Server is an S3 endpoint.
 type Server struct {
 	operations    []operation
-	authenticator *authenticator
-	memory        memoryBudget
+	authenticator authenticator
+	service       *api.Service
 	loops         *eventloop.Pool
 	listener      atomic.Pointer[eventloop.Listener]
 	options       Options
@@ -50,13 +51,11 @@ type Server struct {
 }
 
 // NewServer returns a Server that is ready for Serve. options starts from GetDefaultOptions.
-// Requests run on loops, so store must block only through loops as its sched.Runtime.
-func NewServer(store Store, loops *eventloop.Pool, options Options, logger *slog.Logger) *Server {
-	server := &Server{loops: loops, options: options, logger: logger, startedAt: time.Now(), handshakeTurn: sched.NewSemaphore(loops, 1)}
-	server.memory.limitBytes, server.memory.runtime = options.MaxBufferedBytes, loops
-	server.authenticator = newAuthenticator(store, &options)
-	server.operations = newOperations(store, loops, &options)
-	store.SubscribeClusterTime(func(now clustermap.ClusterTime) { loops.SetLogicalTime(int64(now)) })
+// Requests run on loops, so service must block only through loops as its sched.Runtime.
+func NewServer(service *api.Service, loops *eventloop.Pool, options Options, logger *slog.Logger) *Server {
+	server := &Server{service: service, loops: loops, options: options, logger: logger, startedAt: time.Now(), handshakeTurn: sched.NewSemaphore(loops, 1)}
+	server.authenticator.proxyTerminatesTLS, server.operations = options.ProxyTerminatesTLS, newOperations()
+	service.SubscribeClusterTime(func(now clustermap.ClusterTime) { loops.SetLogicalTime(int64(now)) })
 	return server
 }
 

@@ -17,8 +17,8 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway/accesskey"
+	"tenure/internal/gateway/admission"
 	"tenure/internal/object"
-	"tenure/internal/platform/flow"
 )
 
 // createKey adds key to the store, and returns its credentials.
@@ -43,7 +43,7 @@ func TestOneSenderCannotTakeAllMemory(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var refusedKeys sync.Map
-			f := startFixture(t, func(options *Options) {
+			f := startFixture(t, func(options *testOptions) {
 				options.MaxBufferedBytes, options.HeaderTimeout, options.StallTimeout = limitBytes, time.Hour, time.Hour
 				options.RecordRefusal = func(accessKey, _ string) { refusedKeys.Store(accessKey, true) }
 			})
@@ -65,55 +65,53 @@ func TestOneSenderCannotTakeAllMemory(t *testing.T) {
 
 func TestLargeRequestWaitsForMemory(t *testing.T) {
 	const limitBytes = 16 << 20
-	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes = limitBytes })
+	f := startFixture(t, func(options *testOptions) { options.MaxBufferedBytes = limitBytes })
 	f.sendSigned("PUT", "/bucket/large", strings.Repeat("a", 2<<20)).requireStatus(t, 200, "")
-	f.server.memory.usedBytes.Add(limitBytes * 15 / 16)
+	taken := f.takeMemory(limitBytes * 15 / 16)
 	connection := f.openConnection().sendText(f.encodeSigned("GET", "/bucket/large", ""))
-	waitUntil(t, func() bool {
-		return f.server.memory.shares.GetAdmissionTimeout(flow.MemoryAccount{AccessKey: rootCredentials.AccessKeyID, Kind: kindLarge}, 1) == 0
-	})
-	f.server.memory.usedBytes.Add(-limitBytes * 15 / 16)
+	waitUntil(t, func() bool { return f.memory.GetWaitingBytes() > 0 })
+	taken.Release()
 	connection.readReply().requireStatus(t, 200, "")
 }
 
 func TestHeldListingsLeaveMemoryForTheirSendersDownloads(t *testing.T) {
 	const limitBytes = 256 << 20
-	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes = limitBytes })
+	f := startFixture(t, func(options *testOptions) { options.MaxBufferedBytes = limitBytes })
 	f.sendSigned("PUT", "/bucket/large", strings.Repeat("a", 2<<20)).requireStatus(t, 200, "")
-	listings := reservation{budget: &f.server.memory}
-	defer listings.release()
-	require.NoError(t, listings.identifySender(&f.server.authenticator.rootKey, true))
-	for listings.reserveMemory(object.ListEntryBytes*100, 0) {
-		require.Less(t, listings.byteCount, int64(limitBytes))
+	listings := f.takeMemory(0)
+	require.NoError(t, listings.IdentifySender(rootCredentials.AccessKeyID, admission.KindSmall, admission.KindListing))
+	for listings.ReserveMemory(object.ListEntryBytes*100, 0) {
+		require.Less(t, listings.GetByteCount(), int64(limitBytes))
 	}
 	f.sendSigned("GET", "/bucket/large", "").requireStatus(t, 200, "")
 	// A further listing reaches the Store, where it can wait for its page's memory.
-	require.True(t, f.server.memory.takeMemory(1<<20, limitBytes))
-	defer f.server.memory.usedBytes.Add(-1 << 20)
+	f.takeMemory(1 << 20)
 	f.sendSigned("GET", "/bucket?list-type=2", "").requireStatus(t, 200, "")
 }
 
 // Each request asks for more memory only after all have their bodies, as the comparisons of identical puts do.
 func TestRequestsThatWaitForMemoryCannotFillTheBudget(t *testing.T) {
 	const limitBytes, stepBytes = 4 << 20, 1 << 20
-	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes = limitBytes })
+	f := startFixture(t, func(options *testOptions) { options.MaxBufferedBytes = limitBytes })
 	var requests []*request
 	for {
 		r := f.server.acquireRequest(noDeadlines{}, &peer{})
-		if r.memory.grow(requestBytes) != nil || r.growReceived(initialReceiveBytes) != nil {
+		if r.api.Memory.Grow(admission.RequestBytes) != nil || r.growReceived(initialReceiveBytes) != nil {
 			r.release()
 			break
 		}
-		r.memory.isIdentified, requests = true, append(requests, r)
+		requests = append(requests, r)
 	}
 	for _, r := range requests {
 		(*requestMemory)(r).ReleaseBody()
-		require.EqualValues(t, requestBytes, r.memory.byteCount)
+		require.EqualValues(t, admission.RequestBytes, r.api.Memory.GetByteCount())
 	}
 	// The memory of the bodies is taken again, so that only a refusal can make room.
 	for _, r := range requests {
-		require.True(t, f.server.memory.takeMemory(initialReceiveBytes, limitBytes))
-		r.memory.byteCount += initialReceiveBytes
+		require.True(t, r.api.Memory.ReserveMemory(initialReceiveBytes, 0))
+	}
+	for _, r := range requests {
+		_ = r.admitMemory(false) // The budget is full, so most are beyond their share. They are identified all the same.
 	}
 	startedAt := time.Now()
 	var servedCount atomic.Int64
@@ -135,24 +133,22 @@ func TestAnonymousSendersLeaveMemoryForHandshakes(t *testing.T) {
 	const limitBytes = 16 << 20
 	reference := httptest.NewTLSServer(nil)
 	reference.Close()
-	for _, kind := range []uint8{kindSmall, kindHead, kindHandshake} {
-		f := startFixture(t, func(options *Options) {
+	for _, kind := range []admission.Kind{admission.KindSmall, admission.KindHead, admission.KindHandshake} {
+		f := startFixture(t, func(options *testOptions) {
 			options.MaxBufferedBytes, options.TLS = limitBytes, &tls.Config{Certificates: reference.TLS.Certificates}
-			if kind == kindHandshake { // The handshake waits that long for memory.
+			if kind == admission.KindHandshake { // The handshake waits that long for memory.
 				options.HeaderTimeout = 100 * time.Millisecond
 			}
 		})
-		anonymous := reservation{budget: &f.server.memory}
-		require.True(t, anonymous.reserveShare(flow.MemoryAccount{Kind: kind}, limitBytes*3/4, 0))
-		anonymous.byteCount = limitBytes * 3 / 4
+		anonymous := f.fillShare("", kind, limitBytes*3/4)
 		client := tls.Client(f.openConnection(), &tls.Config{InsecureSkipVerify: true})
-		if _, err := io.WriteString(client, f.encodeSigned("GET", "/", "")); kind == kindHandshake {
+		if _, err := io.WriteString(client, f.encodeSigned("GET", "/", "")); kind == admission.KindHandshake {
 			require.Error(t, err)
 			require.EqualValues(t, 1, f.server.GetStatistics().RejectedRequests)
 		} else {
 			require.NoError(t, err)
 			f.readReply(http.ReadResponse(bufio.NewReader(client), nil)).requireStatus(t, 200, "")
 		}
-		anonymous.release()
+		anonymous.Release()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/gateway/admission"
 	"tenure/internal/object"
 	"tenure/internal/platform/eventloop"
 )
@@ -98,7 +99,7 @@ func (c *clientConnection) serveRequests() (keepsOpen bool, err error) {
 }
 
 func (c *clientConnection) completeHandshake() (err error) {
-	s, entry, isRefused := c.server, c.newUnfinishedEntry(kindHandshake), true
+	s, entry, isRefused := c.server, c.newUnfinishedEntry(admission.KindHandshake), true
 	if c.needsHandshake, err = false, errOverloaded; s.admitHandshake(entry) {
 		err = c.Conn.(*tls.Conn).Handshake()
 		isRefused = s.handshakes.removeEntry(entry) && err != nil
@@ -135,7 +136,7 @@ func (c *clientConnection) receiveHead() ([]byte, error) {
 			return nil
 		}
 		// This wait holds the read buffer, so it cannot queue for its memory as a handshake does.
-		if entry = c.newUnfinishedEntry(kindHead); !c.server.heads.addEntry(entry, 0, c.server.options.HeaderTimeout) {
+		if entry = c.newUnfinishedEntry(admission.KindHead); !c.server.heads.addEntry(entry, 0, c.server.options.HeaderTimeout) {
 			entry = nil
 			return errOverloaded
 		}
@@ -155,7 +156,7 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsOpen b
 	s := c.server
 	r := s.acquireRequest(c, &c.peer)
 	defer r.release()
-	r.client, r.arrivedAt = requestClient{MemoryHolder: (*requestMemory)(r), socket: c.socket, startedAt: r.startedAt}, clustermap.ClusterTime(c.socket.GetArrivalTime())
+	r.client, r.api.ArrivedAt = requestClient{MemoryHolder: (*requestMemory)(r), socket: c.socket, startedAt: r.startedAt}, clustermap.ClusterTime(c.socket.GetArrivalTime())
 	var frame framing
 	if err = refusal; err == nil {
 		frame, err = r.parseHead(head)
@@ -170,17 +171,17 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsOpen b
 		err = c.admitRequest(r, &frame)
 	}
 	if err == nil {
-		err = r.prepare()
+		err = r.prepareRequest()
 	}
 	// A refusal holds memory too, if its client does not read it.
-	err = cmp.Or(err, r.memory.identifySender(r.identity.accessKey, r.operation.permission == permitList))
+	err = cmp.Or(err, r.admitMemory(c.wasRefused))
 	if !frame.isHTTP10 {
 		r.progress.connection = c.Conn
 	}
 	if frame.expectsContinue {
-		r.invitee = c.Conn
+		r.continueConnection = c.Conn
 	}
-	if err == nil && r.invitee != nil && r.contentLength > maxFramedBytes {
+	if err == nil && r.continueConnection != nil && r.contentLength > maxFramedBytes {
 		err = errTooLarge
 	}
 	if err == nil {
@@ -189,10 +190,10 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsOpen b
 	// An error is sent before the rest of the body is discarded, so that a client which reads meanwhile stops its upload.
 	r.payload.stopHashing()
 	r.stopProgress()
-	if r.releaseReceived(); err == nil && !r.progress.hasBegun() && r.inviteBody() == nil {
+	if r.releaseReceived(); err == nil && !r.progress.hasBegun() && r.sendContinue() == nil {
 		r.drainBody()
 	}
-	if r.invitee != nil { // The client may or may not send the body now.
+	if r.continueConnection != nil { // The client may or may not send the body now.
 		frame.keepsAlive = false
 	}
 	if r.finishResponse(err); r.progress.hasBegun() {
@@ -220,7 +221,7 @@ func (c *clientConnection) reserveResponseMemory(r *request, frame *framing) tim
 	if c.input.reader != nil {
 		neededBytes += readBufferBytes
 	}
-	if neededBytes <= r.memory.byteCount || r.memory.grow(neededBytes-r.memory.byteCount) == nil {
+	if neededBytes <= r.api.Memory.GetByteCount() || r.api.Memory.Grow(neededBytes-r.api.Memory.GetByteCount()) == nil {
 		return c.server.options.StallTimeout
 	}
 	if c.input.reader != nil && (r.body == nil || int64(c.input.reader.Buffered()) > c.body.remainingBytes) {
@@ -232,7 +233,7 @@ func (c *clientConnection) reserveResponseMemory(r *request, frame *framing) tim
 // admitRequest makes the decisions that need nothing of the request but its framing.
 func (c *clientConnection) admitRequest(r *request, frame *framing) error {
 	c.socket.SetClass(eventloop.ClassRegular)
-	if r.memory.followsRefusal = c.wasRefused; c.isAbandoned {
+	if c.isAbandoned {
 		frame.keepsAlive = false
 		return object.ErrClientGone
 	}
@@ -245,23 +246,23 @@ func (c *clientConnection) admitRequest(r *request, frame *framing) error {
 		r.client.markBulk()
 	}
 	if r.holdsReadBuffer = c.input.reader != nil; r.holdsReadBuffer {
-		return r.memory.grow(r.estimateMemory() + readBufferBytes)
+		return r.api.Memory.Grow(r.estimateMemory() + readBufferBytes)
 	}
-	return r.memory.grow(r.estimateMemory())
+	return r.api.Memory.Grow(r.estimateMemory())
 }
 
 const continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
 
-// inviteBody sends "100 Continue" if the client waits for it. A handler calls it once it has checked the headers, before it reads the body.
-func (r *request) inviteBody() error {
-	if r.invitee == nil {
+// sendContinue sends "100 Continue" if the client waits for it. A handler calls it once it has checked the headers, before it reads the body.
+func (r *request) sendContinue() error {
+	if r.continueConnection == nil {
 		return nil
 	}
-	_ = r.invitee.SetWriteDeadline(time.Now().Add(r.server.options.StallTimeout))
-	if _, err := io.WriteString(r.invitee, continueResponse); err != nil {
+	_ = r.continueConnection.SetWriteDeadline(time.Now().Add(r.server.options.StallTimeout))
+	if _, err := io.WriteString(r.continueConnection, continueResponse); err != nil {
 		return errIncompleteBody
 	}
-	r.invitee = nil
+	r.continueConnection = nil
 	return nil
 }
 

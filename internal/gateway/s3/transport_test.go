@@ -8,13 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/gateway/admission"
 	"tenure/internal/object"
-	"tenure/internal/platform/flow"
 	"tenure/internal/platform/sched"
 )
 
 func TestExpectContinue(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.StallTimeout = 500 * time.Millisecond })
+	f := startFixture(t, func(options *testOptions) { options.StallTimeout = 500 * time.Millisecond })
 	connection := f.openConnection()
 	for index := range 2 {
 		// The second request arrives after the first response's write deadline.
@@ -45,7 +45,7 @@ func TestMalformedHTTP(t *testing.T) {
 }
 
 func TestSlowClientsTimeOut(t *testing.T) {
-	f := startFixture(t, func(options *Options) {
+	f := startFixture(t, func(options *testOptions) {
 		options.HeaderTimeout, options.StallTimeout = 500*time.Millisecond, 500*time.Millisecond
 	})
 	f.sendSigned("PUT", "/bucket/large", strings.Repeat("a", 32<<20), "x-amz-content-sha256: UNSIGNED-PAYLOAD").requireStatus(t, 200, "")
@@ -68,7 +68,9 @@ func TestSlowClientsTimeOut(t *testing.T) {
 }
 
 func TestRequestTimeoutEndsAnActiveUpload(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.RequestTimeout, options.StallTimeout = 100*time.Millisecond, time.Hour })
+	f := startFixture(t, func(options *testOptions) {
+		options.RequestTimeout, options.StallTimeout = 100*time.Millisecond, time.Hour
+	})
 	text := f.encodeSigned("PUT", "/bucket/key", "body")
 	f.openConnection().sendText(text[:len(text)-1]).readReply().requireStatus(t, 400, "RequestTimeout")
 }
@@ -86,32 +88,29 @@ func (f *fixture) holdKey() (release func()) {
 }
 
 func TestLargeReadsLeaveMemoryForSmallOnes(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes = 2 * maxReadBufferBytes })
+	f := startFixture(t, func(options *testOptions) { options.MaxBufferedBytes = 2 * maxReadBufferBytes })
 	f.sendSigned("PUT", "/bucket/large", strings.Repeat("a", 32<<20), "x-amz-content-sha256: UNSIGNED-PAYLOAD")
 	f.openConnection().sendText(f.encodeSigned("GET", "/bucket/large", ""))
-	waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() > maxReadBufferBytes })
+	waitUntil(t, func() bool { return f.memory.GetUsedBytes() > maxReadBufferBytes })
 	f.sendSigned("GET", "/bucket/large", "").requireStatus(t, 503, "SlowDown")
 	f.sendSigned("GET", "/bucket/large", "", "Range: bytes=0-9").requireStatus(t, 206, "")
 }
 
 func TestRefusedClientsLeaveMemoryForOthers(t *testing.T) {
 	const limitBytes = 2 * maxReadBufferBytes
-	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes = limitBytes })
+	f := startFixture(t, func(options *testOptions) { options.MaxBufferedBytes = limitBytes })
 	text, refused := f.encodeSigned("GET", "/bucket/absent", ""), f.openConnection()
 	f.store.setIntercept(func(string, object.Name) error { return object.ErrOverloaded })
 	refused.sendText(text).readReply().requireStatus(t, 503, "SlowDown")
 	f.store.setIntercept(nil)
 	// The access key's other refused connections hold three quarters of the memory.
-	others := reservation{budget: &f.server.memory}
-	defer others.release()
-	require.True(t, others.reserveShare(flow.MemoryAccount{AccessKey: rootCredentials.AccessKeyID, Kind: kindRefused}, limitBytes*3/4, 0))
-	others.byteCount = limitBytes * 3 / 4
+	f.fillShare(rootCredentials.AccessKeyID, admission.KindRefused, limitBytes*3/4)
 	refused.sendText(text).readReply().requireStatus(t, 503, "SlowDown")
 	f.openConnection().sendText(text).readReply().requireStatus(t, 404, "NoSuchKey")
 }
 
 func TestConnectionLimit(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.MaxConnections = 1 })
+	f := startFixture(t, func(options *testOptions) { options.MaxConnections = 1 })
 	release := f.holdKey()
 	text := f.encodeSigned("GET", "/", "")
 	first := f.openConnection().sendText(f.encodeSigned("PUT", "/bucket/held", "body"))

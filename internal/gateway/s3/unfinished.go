@@ -5,13 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"tenure/internal/gateway/admission"
 	"tenure/internal/platform/eventloop"
-	"tenure/internal/platform/flow"
 )
 
 const (
 	// unfinishedBytes is the memory that a connection holds while it waits for the rest of its TLS handshake or of a head.
-	unfinishedBytes = requestBytes + readBufferBytes
+	unfinishedBytes = admission.RequestBytes + readBufferBytes
 	// maxSkippedCount limits the entries with unread input that one search of an unfinishedList passes over.
 	maxSkippedCount = 16
 	// maxHandshakeGrace is how long a handshake keeps its memory while another waits for it. The other's wait is subtracted, down to minSilentTime.
@@ -30,20 +30,22 @@ type unfinishedList struct {
 // unfinishedEntry is one connection's wait. The list's mutex guards it once it is listed.
 type unfinishedEntry struct {
 	socket    *eventloop.Connection
-	memory    reservation
+	memory    admission.Reservation
 	startedAt time.Time
 	// element is nil after an eviction.
 	element *list.Element
 }
 
-func (c *clientConnection) newUnfinishedEntry(kind uint8) *unfinishedEntry {
-	return &unfinishedEntry{socket: c.socket, memory: reservation{budget: &c.server.memory, account: flow.MemoryAccount{Kind: kind}, isIdentified: true}}
+func (c *clientConnection) newUnfinishedEntry(kind admission.Kind) *unfinishedEntry {
+	entry := &unfinishedEntry{socket: c.socket, memory: c.server.service.GetMemoryBudget().NewReservation()}
+	_ = entry.memory.IdentifySender("", kind, kind) // An empty reservation exceeds no share.
+	return entry
 }
 
 // addEntry reports whether added got its memory: from the budget, or else from an entry that has waited for minWaitTime.
 // The transfers of added fail with a timeout after timeout, or once it loses its memory in the same way.
 func (l *unfinishedList) addEntry(added *unfinishedEntry, minWaitTime, timeout time.Duration) bool {
-	isReserved := added.memory.reserveMemory(unfinishedBytes, 0)
+	isReserved := added.memory.ReserveMemory(unfinishedBytes, 0)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if added.startedAt = time.Now(); !isReserved {
@@ -66,7 +68,7 @@ func (l *unfinishedList) removeEntry(removed *unfinishedEntry) (wasEvicted bool)
 	if wasEvicted = removed.element == nil; !wasEvicted {
 		l.entries.Remove(removed.element)
 	}
-	removed.memory.release()
+	removed.memory.Release()
 	return wasEvicted
 }
 

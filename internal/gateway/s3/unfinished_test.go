@@ -11,10 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"tenure/internal/gateway/admission"
+
 	"github.com/stretchr/testify/require"
 )
 
-func enableTLS(options *Options) {
+func enableTLS(options *testOptions) {
 	reference := httptest.NewTLSServer(nil)
 	reference.Close()
 	options.TLS = &tls.Config{Certificates: reference.TLS.Certificates}
@@ -28,16 +30,16 @@ func (l *unfinishedList) countEntries() int {
 
 func TestStalledHandshakesAndHeadsYieldToANewClient(t *testing.T) {
 	const stalledCount = 48
-	limits := map[string]func(*Options){
-		"memory":      func(options *Options) { options.MaxBufferedBytes = stalledCount * unfinishedBytes },
-		"connections": func(options *Options) { options.MaxConnections, options.SpareConnections = stalledCount, 4 },
-		"backlog":     func(options *Options) { options.MaxConnections, options.SpareConnections = stalledCount/2, 4 },
+	limits := map[string]func(*testOptions){
+		"memory":      func(options *testOptions) { options.MaxBufferedBytes = stalledCount * unfinishedBytes },
+		"connections": func(options *testOptions) { options.MaxConnections, options.SpareConnections = stalledCount, 4 },
+		"backlog":     func(options *testOptions) { options.MaxConnections, options.SpareConnections = stalledCount/2, 4 },
 	}
 	for limitName, setLimit := range limits {
 		for stalledPart, prefix := range map[string]string{"handshake": "\x16", "head": "GET / HTTP/1.1\r\n"} {
 			t.Run(limitName+","+stalledPart, func(t *testing.T) {
 				t.Parallel()
-				f := startFixture(t, setLimit, func(options *Options) {
+				f := startFixture(t, setLimit, func(options *testOptions) {
 					if options.HeaderTimeout = time.Hour; stalledPart == "handshake" {
 						enableTLS(options)
 					}
@@ -60,7 +62,7 @@ func TestStalledHandshakesAndHeadsYieldToANewClient(t *testing.T) {
 						require.NoError(t, err)
 					}
 					f.readReply(http.ReadResponse(bufio.NewReader(client), nil)).requireStatus(t, 200, "")
-					require.LessOrEqual(t, f.server.memory.usedBytes.Load(), f.server.options.MaxBufferedBytes)
+					require.LessOrEqual(t, f.memory.GetUsedBytes(), f.options.MaxBufferedBytes)
 					require.NoError(t, client.Close())
 				}
 			})
@@ -69,7 +71,9 @@ func TestStalledHandshakesAndHeadsYieldToANewClient(t *testing.T) {
 }
 
 func TestEvictedHeadIsAnsweredWithSlowDownAndCounted(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes, options.HeaderTimeout = 8*unfinishedBytes, time.Hour })
+	f := startFixture(t, func(options *testOptions) {
+		options.MaxBufferedBytes, options.HeaderTimeout = 8*unfinishedBytes, time.Hour
+	})
 	oldest := f.openConnection().sendText("GET")
 	waitUntil(t, func() bool { return f.server.heads.countEntries() == 1 })
 	for range 8 {
@@ -82,8 +86,9 @@ func TestEvictedHeadIsAnsweredWithSlowDownAndCounted(t *testing.T) {
 
 func TestHandshakeWaitsForMemory(t *testing.T) {
 	const limitBytes = 4 << 20
-	f := startFixture(t, enableTLS, func(options *Options) { options.MaxBufferedBytes, options.HeaderTimeout = limitBytes, time.Hour })
-	f.server.memory.usedBytes.Add(limitBytes)
+	f := startFixture(t, enableTLS, func(options *testOptions) { options.MaxBufferedBytes, options.HeaderTimeout = limitBytes, time.Hour })
+	waitUntil(t, func() bool { return f.memory.GetUsedBytes() == 0 })
+	taken := f.takeMemory(limitBytes)
 	client, result := tls.Client(f.openConnection(), &tls.Config{InsecureSkipVerify: true}), make(chan error)
 	go func() { result <- client.Handshake() }()
 	waitUntil(t, func() bool {
@@ -93,13 +98,13 @@ func TestHandshakeWaitsForMemory(t *testing.T) {
 		}
 		return !isFree
 	})
-	f.server.memory.usedBytes.Add(-limitBytes)
+	taken.Release()
 	require.NoError(t, <-result)
 }
 
 // crypto/tls buffers a handshake message until it is complete: up to 64 KiB, or 256 KiB if it claims to be a certificate.
 func TestLongHandshakeMessageClosesTheConnection(t *testing.T) {
-	f := startFixture(t, enableTLS, func(options *Options) { options.HeaderTimeout = time.Hour })
+	f := startFixture(t, enableTLS, func(options *testOptions) { options.HeaderTimeout = time.Hour })
 	// The records begin a ClientHello of 65,535 bytes.
 	const recordHeader = "\x16\x03\x01\x10\x00"
 	connection := f.openConnection()
@@ -130,6 +135,6 @@ func TestRequestThatWaitsForItsBodyIsChargedForItsFirstBuffer(t *testing.T) {
 		f := startFixture(t)
 		connection := f.openConnection().sendText(requestLine + " HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 1000000\r\n" + rootBasicHeader + "\r\n\r\n")
 		connection.readReply().requireStatus(t, 100, "")
-		require.GreaterOrEqual(t, f.server.memory.usedBytes.Load(), requestBytes+expectedBytes, requestLine)
+		require.GreaterOrEqual(t, f.memory.GetUsedBytes(), admission.RequestBytes+expectedBytes, requestLine)
 	}
 }

@@ -13,10 +13,7 @@ import (
 // maxFramedBytes is a Content-Length that no valid body reaches, aws-chunked framing included.
 const maxFramedBytes = object.MaxPutBytes + object.MaxPutBytes/16
 
-// writeHandler serves the operations that store one object in one request.
-type writeHandler struct{ store writeStore }
-
-func (h writeHandler) putObject(r *request) (err error) {
+func putObject(r *request) (err error) {
 	r.putInput.Write = r.getWrite()
 	if r.putInput.Headers, err = collectStoredHeaders(&r.message); err != nil {
 		return err
@@ -27,11 +24,11 @@ func (h writeHandler) putObject(r *request) (err error) {
 	}
 	result, err := storeBody(r, algorithm, func(body object.Body, size int64) (object.WriteResult, error) {
 		r.putInput.Body, r.putInput.Size = body, size
-		return h.store.PutObject(&r.putInput)
+		return r.api.PutObject(&r.putInput)
 	})
 	if err == nil {
 		r.response.addChecksumType(result.Checksum)
-		addExpiration(r, h.store, result.ModifiedAt)
+		addExpiration(r, result.ModifiedAt)
 	}
 	return err
 }
@@ -62,7 +59,7 @@ func storeBody(r *request, algorithm string, store func(body object.Body, size i
 	return result, nil
 }
 
-func (h writeHandler) copyObject(r *request) (err error) {
+func copyObject(r *request) (err error) {
 	source, err := parseCopySource(r)
 	if err != nil {
 		return err
@@ -86,13 +83,13 @@ func (h writeHandler) copyObject(r *request) (err error) {
 	}
 	// The source's size is unknown here. A copy onto itself reads content only to compute a checksum.
 	if source.Name != r.name || input.ChecksumAlgorithm != "" {
-		if err := r.memory.grow(maxReadBufferBytes); err != nil {
+		if err := r.api.Memory.Grow(maxReadBufferBytes); err != nil {
 			return err
 		}
 	}
-	result, err := h.store.CopyObject(input)
+	result, err := r.api.CopyObject(input)
 	if err == nil {
-		addExpiration(r, h.store, result.ModifiedAt)
+		addExpiration(r, result.ModifiedAt)
 		r.response.addCopyResult("CopyObjectResult", result)
 	}
 	return err
@@ -107,7 +104,6 @@ func (r *response) addCopyResult(root string, result object.WriteResult) {
 	body.closeElement(root)
 }
 
-// parseCopySource also checks that the access key may read the source.
 func parseCopySource(r *request) (*object.CopySource, error) {
 	encoded, versionID, _ := strings.Cut(string(r.fields[fieldCopySource]), "?versionId=")
 	if err := checkVersionID(versionID); err != nil {
@@ -119,9 +115,6 @@ func parseCopySource(r *request) (*object.CopySource, error) {
 	source.Bucket, source.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.Bucket == "" || validateKey(source.Key) != nil {
 		return nil, newArgumentError("x-amz-copy-source must be a percent-encoded <bucket>/<key>.")
-	}
-	if source.Authorization, err = r.identity.findAuthorization(permitDownload, source.Name, r.server.authenticator.store); r.deferDenial(err) != nil {
-		return nil, err
 	}
 	source.Conditions = parseReadConditions(&r.fields, fieldCopyIfMatch, r.startedAt)
 	source.SentIfModifiedSince = parseDate(r.fields[fieldCopyIfModifiedSince])

@@ -18,6 +18,7 @@ import (
 	"tenure/internal/controller"
 	controllerclient "tenure/internal/controller/client"
 	"tenure/internal/gateway"
+	"tenure/internal/gateway/api"
 	"tenure/internal/metadata"
 	"tenure/internal/metadata/breaker"
 	"tenure/internal/metadata/collector"
@@ -62,6 +63,7 @@ type Options struct {
 	Storage          storage.Options
 	Extent           extent.Options
 	Gateway          gateway.Options
+	API              api.Options
 	Collector        collector.Options
 }
 
@@ -75,6 +77,7 @@ func GetDefaultOptions() Options {
 		Storage:          storage.GetDefaultOptions(),
 		Extent:           extent.GetDefaultOptions(),
 		Gateway:          gateway.GetDefaultOptions(),
+		API:              api.GetDefaultOptions(),
 		Collector:        collector.GetDefaultOptions(),
 	}
 }
@@ -224,11 +227,13 @@ func StartStorage(ctx context.Context, environment Environment, disk storage.Dis
 	return started
 }
 
-// Gateway is a running gateway, without its S3 front end.
+// Gateway is a running gateway, without a front end.
 type Gateway struct {
 	Follower
-	Data         *extent.Client
+	Data *extent.Client
+	// Store trusts its caller. Front ends reach it through API.
 	Store        *gateway.Gateway
+	API          *api.Service
 	Reachability *controllerclient.Reachability
 }
 
@@ -240,6 +245,7 @@ func StartGateway(ctx context.Context, environment Environment, options Options)
 	started.Store = gateway.New(gateway.Dependencies{
 		Endpoint: environment.Endpoint, Watcher: started.Watcher, Data: started.Data, Buckets: started.ControllerClient,
 	}, options.Gateway)
+	started.API = api.NewService(started.Store, environment.Endpoint.Runtime, options.API)
 	started.Reachability = started.ControllerClient.StartReachabilityChecks(ctx)
 	started.ControllerClient.StartGatewayRegistration(ctx, environment.Node, started.Store.GetUnreachableOwners, environment.Exit)
 	identity.ServeWatcher(environment.Endpoint, started.Watcher)
