@@ -80,7 +80,7 @@ type observation struct {
 	cutOffAt time.Duration
 	// lateAt is when the member last had no batch, or a leaseAge of suspicionTickCount ticks.
 	lateAt time.Duration
-	// recoveredAt is when the member last answered after a failed probe, or a relay to it was last found.
+	// recoveredAt is when the member joined or last answered after a failed probe, or a relay to it was last found.
 	recoveredAt time.Duration
 	// outvotedAt is when isOutvoted was last confirmed.
 	outvotedAt time.Duration
@@ -221,6 +221,9 @@ func (d *detector) startObservations(current *clustermap.Map, members []clusterm
 		observed := previous[member.Incarnation]
 		if observed == nil {
 			observed = &observation{hasEverAnswered: d.answeredMembers[member.Incarnation], lateAt: d.runtime.Now()}
+			if len(previous) > 0 { // The member may have joined again just after a cut has healed.
+				observed.recoveredAt = d.runtime.Now()
+			}
 		}
 		d.observations[member.Incarnation] = observed
 		if !observed.listing {
