@@ -1,4 +1,4 @@
-// Package gateway executes S3 operations: it writes bodies to storage servers,
+// Package gateway executes the operations that package api has authorized: it writes bodies to storage servers,
 // and sends each request to the owner of its key. It keeps nothing on disk.
 //
 // # The path of a write

@@ -84,7 +84,8 @@ func (g *Gateway) CompleteUpload(input *object.CompleteInput) (object.WriteResul
 
 // AbortUpload removes an upload and its parts.
 func (g *Gateway) AbortUpload(input *object.Write, uploadID string) error {
-	write, err := g.beginWrite(input, metadatarpc.OperationAbortUpload, requestScope{operation: object.NameAbortUpload, part: object.PartName{UploadID: uploadID}}, 0)
+	write, err := g.beginWrite(input, metadatarpc.OperationAbortUpload,
+		requestScope{operation: object.NameAbortUpload, part: object.PartName{UploadID: uploadID}}, 0)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,8 @@ func (c *client) sendCopy(key string) {
 	write, operation := c.newPut(key, body)
 	operation.API = history.APICopyObject
 	r := c.newWriteRequest(operation, func(request *api.Request) (object.WriteResult, error) {
-		return request.CopyObject(&object.CopyInput{Write: write, Source: source, Headers: deriveHeaders(key, body.getContent()), KeepSourceHeaders: len(key) == len(source.Key)})
+		headers := deriveHeaders(key, body.getContent())
+		return request.CopyObject(&object.CopyInput{Write: write, Source: source, Headers: headers, KeepSourceHeaders: len(key) == len(source.Key)})
 	})
 	if isDefinite(c.sendUntilDefinite(r)) {
 		c.sendDelete(c.newCaller(), source.Key, false)

@@ -112,7 +112,8 @@ func (f *flood) sendRequest() error {
 	sender := &client{workload: f.workload, id: floodClientID + int(f.lastID), gatewayIndex: f.GetRandom().IntN(f.scenario.GatewayCount)}
 	if sender.accessKeyID = f.accessKeyID; len(f.keys) > 0 && f.DrawChance(floodReadShare) {
 		name := getName(chooseOne(f.GetRandom(), f.keys...))
-		return sender.sendAttempt(sender.newAPIRequest(history.Operation{Kind: history.KindHead, Key: name.Key}, func(request *api.Request, record *history.Operation) error {
+		head := history.Operation{Kind: history.KindHead, Key: name.Key}
+		return sender.sendAttempt(sender.newAPIRequest(head, func(request *api.Request, record *history.Operation) error {
 			version, err := request.LookUpObject(name, api.LookupContent)
 			if err == nil {
 				record.ETag = version.ETag.String()

@@ -75,7 +75,8 @@ func (s *stubStore) LookUpObject(input object.LookupInput) (*object.Object, erro
 }
 
 func newService() (*api.Service, *stubStore) {
-	store := &stubStore{key: clustermap.AccessKey{ID: "team", Salt: []byte("salt"), Grants: []clustermap.Grant{{Bucket: "bucket", Prefix: "team/", Writable: true}}}}
+	grants := []clustermap.Grant{{Bucket: "bucket", Prefix: "team/", Writable: true}}
+	store := &stubStore{key: clustermap.AccessKey{ID: "team", Salt: []byte("salt"), Grants: grants}}
 	options := api.GetDefaultOptions()
 	options.ClusterSecret = clusterSecret
 	return api.NewService(store, sched.NewSystem(), options), store
@@ -129,7 +130,8 @@ func listOperations(name object.Name) map[string]func(*api.Request) error {
 func TestEveryOperationAuthorizesItself(t *testing.T) {
 	service, _ := newService()
 	operations := listOperations(forbidden)
-	otherMethods := []string{"AdmitMemory", "Authenticate", "AuthenticatePassword", "Authorize", "AuthorizeChange", "GetClaimedKeyID", "GetPrincipal", "ListBuckets"}
+	otherMethods := []string{"AdmitMemory", "Authenticate", "AuthenticatePassword", "Authorize", "AuthorizeChange", "GetClaimedKeyID", "GetPrincipal",
+		"ListBuckets"}
 	for method := range reflect.TypeFor[*api.Request]().Methods() {
 		if slices.Contains(otherMethods, method.Name) {
 			continue
@@ -159,7 +161,8 @@ func TestStoreGetsTheCallerOfTheRequest(t *testing.T) {
 	request := authenticate(t, service)
 	request.ID = "id"
 	expected := object.Caller{
-		AccessKeyID: "team", IdempotencyKey: "id", ArrivedAt: 1, Authorization: clustermap.Authorization{MapVersion: 7, SecretID: store.key.GetSecret().GetID("team")},
+		AccessKeyID: "team", IdempotencyKey: "id", ArrivedAt: 1, Authorization: clustermap.Authorization{MapVersion: 7,
+			SecretID: store.key.GetSecret().GetID("team")},
 	}
 	require.NoError(t, listOperations(granted)["PutObject"](request))
 	require.Equal(t, expected, store.lastCaller, "a request without a stamp must count as old")

@@ -35,7 +35,8 @@ type Options struct {
 	// AccessLog, if set, receives a line for each request.
 	AccessLog *accesslog.Log
 
-	// RecordRefusal, if set, is called for each request that is refused for a limit of connections or memory. Its arguments are empty unless the request was authorized.
+	// RecordRefusal, if set, is called for each request that is refused for a limit of connections or memory. Its arguments are
+	// empty unless the request was authorized.
 	RecordRefusal func(accessKey, bucket string)
 
 	// MaxConnections is the count of open connections at which idle ones are closed. If there are none, a new one gets 503 and is closed.

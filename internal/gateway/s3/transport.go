@@ -156,7 +156,8 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsOpen b
 	s := c.server
 	r := s.acquireRequest(c, &c.peer)
 	defer r.release()
-	r.client, r.api.ArrivedAt = requestClient{MemoryHolder: (*requestMemory)(r), socket: c.socket, startedAt: r.startedAt}, clustermap.ClusterTime(c.socket.GetArrivalTime())
+	r.client = requestClient{MemoryHolder: (*requestMemory)(r), socket: c.socket, startedAt: r.startedAt}
+	r.api.ArrivedAt = clustermap.ClusterTime(c.socket.GetArrivalTime())
 	var frame framing
 	if err = refusal; err == nil {
 		frame, err = r.parseHead(head)
