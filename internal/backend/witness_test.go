@@ -11,9 +11,10 @@ import (
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/identity"
 	"tenure/internal/cluster/witness"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/simulation/simulator"
+	"tenure/internal/storage/storagetest"
 )
 
 // witnessFixture is the disk of one witness, and a Watcher whose map never changes.
@@ -164,20 +165,28 @@ func (f *witnessFixture) addSilentWitness() {
 // The map has the witness's former address, and only a client that uses the new boots could commit the present one.
 func TestRunningClientUsesNewBootsAfterAWitnessHasChangedItsAddress(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
-		f, idle, _ := recordWriteAfterSnapshots(t, c)
-		f.current.StorageServers[0].Address = "former-address"
+		f, idle, snapshots := recordWriteAfterSnapshots(t, c)
+		f.current.StorageServers[0].Address, f.current.Members[0].Node = "former-address", clustermap.Node{Name: "idle", Address: "idle"}
 		f.addSilentWitness()
-		f.startWitness(c, listedBootID+1, clustermap.Position{})
+		startWitness := func(diskID clustermap.DiskID) {
+			disk := storagetest.NewDevice(0)
+			require.NoError(t, disk.SaveDisk(identity.Disk{ID: diskID}))
+			f.startWitness(c, listedBootID+1, clustermap.Position{})
+			witness.StartAnnouncing(t.Context(), f.process.GetEndpoint(), f, f.process.GetPeer(), disk)
+			c.Sleep(10 * time.Second)
+		}
 		c.restartAllWithDisks(nil)
 		c.waitForCatchUp(time.Second)
-		c.Sleep(10 * time.Second)
-		if violation = idle.Put(logPartition, "later", nil); violation != nil {
-			require.ErrorContains(t, violation, "to confirm that the backend disks are current")
-		}
+		startWitness(f.current.StorageServers[0].DiskID + 1)
+		require.ErrorContains(t, idle.Put(logPartition, "later", nil), "no answer: storage-0, storage-1", "an unregistered disk has confirmed the boots")
+		f.process.Crash()
+		startWitness(f.current.StorageServers[0].DiskID)
+		putKeys(t, idle, logPartition, "later")
+		c.restartAllWithDisks(snapshots)
+		c.waitForCatchUp(time.Second)
+		requireRefusal(t, idle, logPartition, client.ErrRolledBack)
 	})
-	knownissue.Check(t, 453, violation)
 }
 
 // The idle client reaches no witness at the addresses in its map. The other member has started since, and confirms the new boots only once it reaches the witnesses.

@@ -69,7 +69,7 @@ func listMessages() []codec {
 		&storagerpc.AppendReply{}, &storagerpc.CopyReply{}, &storagerpc.ReadLeaseRequest{}, &storagerpc.ReadReply{}, &storagerpc.StatusRequest{},
 		&clustermap.Deltas{}, &controllerrpc.ProbeReply{}, &controllerrpc.ShardLoads{}, &controllerrpc.Suspicion{},
 		&backendrpc.LineageRequest{}, &backendrpc.LineageReply{}, &backendrpc.WaiveRequest{},
-		&backendrpc.AcceptLossRequest{}, &witness.Record{}, &witness.ExchangeRequest{}, &witness.ExchangeReply{},
+		&backendrpc.AcceptLossRequest{}, &witness.Record{}, &witness.Announcement{}, &witness.ExchangeRequest{}, &witness.ExchangeReply{},
 		&backendrpc.ScrubPosition{}, &collector.Usage{}, &commitlog.Checkpoint{}, &usage.BucketSize{}, &usage.Histogram{}, &usage.Table{},
 		&admin.NodeReport{}, &admin.ProbeRequest{},
 	}

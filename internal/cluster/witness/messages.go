@@ -14,6 +14,7 @@ import (
 //msgp:replace clustermap.CreationID with:uint64
 //msgp:replace clustermap.IncarnationID with:uint64
 //msgp:replace clustermap.BootID with:uint64
+//msgp:replace clustermap.DiskID with:uint64
 //msgp:replace clustermap.Version with:uint64
 //msgp:limit arrays:65536
 
@@ -21,6 +22,8 @@ var (
 	// getRecord goes to a storage server or a running metadata server.
 	getRecord = rpc.NewMethod[rpc.Empty, Record]("witness.get_record", rpc.LaneInteractive)
 	exchange  = rpc.NewMethod[ExchangeRequest, ExchangeReply]("witness.exchange", rpc.LaneInteractive)
+	// announce goes from a storage server to a metadata server.
+	announce = rpc.NewMethod[Announcement, rpc.Empty]("witness.announce", rpc.LaneInteractive)
 	// getConfirmedRecord returns the own observations of a metadata server, or none until most witnesses have recorded for it.
 	getConfirmedRecord = rpc.NewMethod[rpc.Empty, Record]("witness.get_confirmed_record", rpc.LaneInteractive)
 )
@@ -33,6 +36,12 @@ type Record struct {
 	Observations []backendrpc.Observation
 	// DiskPosition is set in a storage server's reply. It is the position by which a controller refuses the disk, and may be of another term than Position.
 	DiskPosition clustermap.Position
+}
+
+// Announcement carries an address of a storage server that the map lacks.
+type Announcement struct {
+	Name, Address string
+	DiskID        clustermap.DiskID
 }
 
 // ExchangeRequest carries the observations of a metadata server.

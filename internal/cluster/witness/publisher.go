@@ -79,6 +79,8 @@ type PublisherDependencies struct {
 	GetIncarnation func() clustermap.IncarnationID
 	// RepairDelay is the downtime after which a server without volumes stops being a witness.
 	RepairDelay time.Duration
+	// StorageServers are those of the configuration.
+	StorageServers []rpc.Peer
 }
 
 // Publisher passes the observations of a metadata server to the witnesses.
@@ -97,6 +99,8 @@ type Publisher struct {
 	listed                      atomic.Pointer[witnessList]
 	// records holds the last *Record of each witness by name, so that a refusal outlasts the witness's process.
 	records sync.Map
+	// announcedPeers holds the last rpc.Peer that each storage server has announced, by name.
+	announcedPeers sync.Map
 }
 
 // witnessList caches newWitnessLists.
@@ -125,6 +129,7 @@ func StartPublisher(ctx context.Context, dependencies PublisherDependencies) *Pu
 		}
 		return &Record{}, nil
 	})
+	announce.Handle(p.Endpoint, p.handleAnnouncement)
 	p.installEvidenceReader()
 	p.Client.SetPublisher(p.waitForRound)
 	p.Endpoint.Runtime.Go(func() {

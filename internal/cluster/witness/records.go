@@ -62,7 +62,7 @@ func (p *Publisher) collectEvidence(current *clustermap.Map) *rollback.Evidence 
 // An exchange does not return those of a witness that has restarted, and that cannot register while the backend is down.
 func (p *Publisher) collectWitnessRecords(current *clustermap.Map, members ...rpc.Peer) *rollback.Evidence {
 	listed := p.getWitnessList(current)
-	witnesses := listed.peers
+	witnesses := slices.Concat(listed.peers, p.listOtherAddresses(listed.peers))
 	evidence, records := listed.newEvidence(current), fetchRecords(p.relaying, getRecord, slices.Concat(witnesses, members))
 	addRecords(evidence, rollback.SourceStorage, witnesses, records[:len(witnesses)])
 	addRecords(evidence, rollback.SourceOther, members, records[len(witnesses):])

@@ -155,6 +155,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	if environment.BackendClient != nil {
 		publisher = witness.StartPublisher(ctx, witness.PublisherDependencies{
 			Endpoint: environment.Endpoint, Watcher: started.Watcher, Client: environment.BackendClient, RepairDelay: options.Controller.RepairDelay,
+			StorageServers: environment.StorageServers,
 			GetIncarnation: func() clustermap.IncarnationID { return started.Server.GetReport().Incarnation },
 		})
 		recordChange = func() { publisher.RecordCommit(publisher.GetIncarnation()) }
@@ -216,6 +217,7 @@ func StartStorage(ctx context.Context, environment Environment, disk storage.Dis
 				return recorded.GetPosition()
 			},
 		})
+		witness.StartAnnouncing(ctx, environment.Endpoint, started.Watcher, environment.Node.GetPeer(), diskIdentity)
 	}
 	started.Server = storage.Start(ctx, storage.Dependencies{
 		Endpoint: environment.Endpoint.WithRelays(clustermap.ListRelays(started.Watcher)), // Seals, reads and restores are safe to repeat.
