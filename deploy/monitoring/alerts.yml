@@ -100,7 +100,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Space has waited {{ $value | humanizeDuration }} to be freed."}
       - alert: TenureCacheOverSize
-        expr: tenure_bucket_bytes / (tenure_bucket_cache_size_bytes > 0) > 1.1
+        expr: (tenure_bucket_bytes + tenure_bucket_upload_bytes) / (tenure_bucket_cache_size_bytes > 0) > 1.1
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Cache {{ $labels.bucket }} holds {{ $value | humanizePercentage }} of its size."}

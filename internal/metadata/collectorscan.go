@@ -37,6 +37,8 @@ func getObjectRange(bucket clustermap.BucketID, prefix string) keyRange {
 	return keyRange{lower, index.GetPrefixEnd(lower)}
 }
 
+func getPartRange() keyRange { return keyRange{[]byte{rangePart}, []byte{rangePart + 1}} }
+
 // scanRanges visits each entry of ranges once. Any two ranges are nested or disjoint.
 func scanRanges(snapshot *index.Snapshot, ranges []keyRange, pause PauseFunc, visit func(indexKey, value []byte) error) error {
 	slices.SortFunc(ranges, func(left, right keyRange) int { return bytes.Compare(left.lower, right.lower) })
@@ -102,7 +104,7 @@ func (s *Server) ScanCondemned(id clustermap.ShardID, condemned []clustermap.Vol
 				continue
 			}
 			if group.Key.IsUpload {
-				ranges = append(ranges, keyRange{[]byte{rangePart}, []byte{rangePart + 1}})
+				ranges = append(ranges, getPartRange())
 			} else {
 				ranges = append(ranges, getObjectRange(group.Key.Bucket, group.Key.Prefix))
 			}
@@ -146,10 +148,9 @@ func (s *Server) FinishEvacuation(done Evacuation) {
 	}
 }
 
-// ScanUploads visits the unfinished uploads of the buckets that isSelected accepts.
-func (s *Server) ScanUploads(id clustermap.ShardID, isSelected func(clustermap.BucketID) bool, pause PauseFunc, visit VisitFunc) error {
-	var ranges []keyRange
-	view, err := s.planScan(id, func(_ *clustermap.Map, table *usage.Table) {
+// planUploadScan is planScan, and also returns the ranges of the unfinished uploads of the buckets that isSelected accepts.
+func (s *Server) planUploadScan(id clustermap.ShardID, isSelected func(clustermap.BucketID) bool) (view shardView, ranges []keyRange, err error) {
+	view, err = s.planScan(id, func(_ *clustermap.Map, table *usage.Table) {
 		for _, group := range table.Groups {
 			if entryCount, _ := group.Slots.GetTotals(); group.Key.IsUpload && entryCount != 0 && isSelected(group.Key.Bucket) {
 				lower := appendUploadPrefix(nil, group.Key.Bucket, "")
@@ -157,6 +158,12 @@ func (s *Server) ScanUploads(id clustermap.ShardID, isSelected func(clustermap.B
 			}
 		}
 	})
+	return view, ranges, err
+}
+
+// ScanUploads visits the unfinished uploads of the buckets that isSelected accepts.
+func (s *Server) ScanUploads(id clustermap.ShardID, isSelected func(clustermap.BucketID) bool, pause PauseFunc, visit VisitFunc) error {
+	view, ranges, err := s.planUploadScan(id, isSelected)
 	if err != nil {
 		return err
 	}

@@ -38,6 +38,8 @@ type cacheClient struct {
 	// prefix has a lifecycle rule while hasRule is set.
 	prefix  string
 	hasRule bool
+	// upload, if set, has a stored part, and its create is the completion.
+	upload *cachedObject
 }
 
 func (c *client) runCache() {
@@ -56,6 +58,8 @@ func (c *client) runCache() {
 		switch choice := c.GetRandom().IntN(100); {
 		case choice < 5:
 			cache.toggleRule()
+		case choice < 10:
+			cache.toggleUpload()
 		case choice < 45 || len(cache.objects) == 0:
 			cache.createObject()
 		case choice < 55:
@@ -89,6 +93,42 @@ func (c *cacheClient) createObject() {
 	if c.expectResult("a create in a cache", c.sendUntilDefinite(cached.create), nil) {
 		c.objects = append(c.objects, cached)
 	}
+}
+
+// toggleUpload starts an upload, or completes the previous one. That is either whole, or was aborted after a cutoff had passed its part.
+func (c *cacheClient) toggleUpload() {
+	if c.upload == nil {
+		c.upload = c.startUpload()
+		return
+	}
+	cached := c.upload
+	c.upload = nil
+	switch err := c.sendUntilDefinite(cached.create); {
+	case errors.Is(err, object.ErrNoSuchUpload) && c.maps.highestCacheCutoff > cached.notBefore:
+		c.CountFault("reached: upload evicted")
+	case c.expectResult("a completion in a cache", err, nil):
+		c.objects = append(c.objects, cached)
+	}
+}
+
+// startUpload returns nil if the upload of the part fails.
+func (c *cacheClient) startUpload() *cachedObject {
+	cached := &cachedObject{name: object.Name{Bucket: cacheBucket, Key: c.generateName("upload-")}, body: c.newPayload()}
+	if c.sendUnrecorded(func(gateway *role.Gateway) error {
+		cached.notBefore = gateway.Watcher.GetMap().ClusterTime
+		return nil
+	}) != nil {
+		return nil
+	}
+	completion, err := c.uploadSinglePart(object.Write{Caller: c.newCaller(), Name: cached.name}, cached.body)
+	if err != nil {
+		return nil
+	}
+	cached.create = c.newRequest(history.Operation{}, func(gateway *role.Gateway, _ *history.Operation) error {
+		_, err := gateway.Store.CompleteUpload(new(completion))
+		return err
+	})
+	return cached
 }
 
 // checkObject reads cached once. It returns an error if the result is unknown.

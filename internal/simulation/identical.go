@@ -78,20 +78,30 @@ func (c *client) prepareRacingWrite(race *putRace, body *payload) racingWrite {
 			return gateway.Store.PutObject(body.newInput(write))
 		}
 	}
-	completion := object.CompleteInput{Write: write, Parts: []object.CompletedPart{{Number: 1, ETag: object.ETag{Digest: body.digest}.String()}}}
-	if c.sendUnrecorded(func(gateway *role.Gateway) (err error) {
-		completion.UploadID, err = gateway.Store.CreateUpload(new(write), object.Attributes{})
-		return err
-	}) != nil || c.sendUnrecorded(func(gateway *role.Gateway) error {
-		put, name := body.newInput(write), object.PartName{UploadID: completion.UploadID, PartNumber: 1}
-		_, err := gateway.Store.UploadPart(&object.PartInput{Write: write, PartName: name, Body: put.Body, Size: put.Size})
-		return err
-	}) != nil {
+	completion, err := c.uploadSinglePart(write, body)
+	if err != nil {
 		return nil
 	}
 	return func(gateway *role.Gateway) (object.WriteResult, error) {
 		return gateway.Store.CompleteUpload(new(completion))
 	}
+}
+
+// uploadSinglePart creates an upload whose only part is body, outside the history, and returns its completion.
+func (c *client) uploadSinglePart(write object.Write, body *payload) (object.CompleteInput, error) {
+	completion := object.CompleteInput{Write: write, Parts: []object.CompletedPart{{Number: 1, ETag: object.ETag{Digest: body.digest}.String()}}}
+	err := c.sendUnrecorded(func(gateway *role.Gateway) (err error) {
+		completion.UploadID, err = gateway.Store.CreateUpload(new(write), object.Attributes{})
+		return err
+	})
+	if err == nil {
+		err = c.sendUnrecorded(func(gateway *role.Gateway) error {
+			put, name := body.newInput(write), object.PartName{UploadID: completion.UploadID, PartNumber: 1}
+			_, err := gateway.Store.UploadPart(&object.PartInput{Write: write, PartName: name, Body: put.Body, Size: put.Size})
+			return err
+		})
+	}
+	return completion, err
 }
 
 func (c *client) sendRacingPut(race *putRace, body *payload) {

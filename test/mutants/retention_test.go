@@ -37,6 +37,8 @@ func listCutoffMutants() []mutant {
 			setTest(collectorTests, "TestCutoffsFollowTheRulesAndNeverFall"),
 		newMutant(20, "a plan for a limit that was removed raises a cutoff", "metadata/collector/lifetimes.go", " && planned.limits == bucket.Limits", "").
 			setTest(collectorTests, "TestPlanForAnEarlierLimitEvictsNothing"),
+		newMutant(20, "eviction aborts an upload that has a recent part", "metadata/idleuploads.go", "(parts.entries, isRecent)", "(parts.entries[:0], isRecent)").
+			setTest(gatewayPackage, "TestPartAfterTheScanKeepsItsUploadFromEviction"),
 		newMutant(20, "an overcount evicts a whole cache at once", "metadata/collector/eviction.go", "max(limitBytes, totalBytes-totalBytes/evictionStepDivisor)", "limitBytes").
 			setTest(collectorTests, "TestEvictionProceedsInStepsAndKeepsTheMinimumAge"),
 		newMutant(20, "eviction ignores the minimum age", "metadata/collector/eviction.go", "return min(first, o.", "return max(first, 0*o.").

@@ -44,6 +44,8 @@ type Retention struct {
 	// EvictedCount and EvictedBytes sum the objects that the cache size has removed, according to the counts that each cutoff was planned from.
 	EvictedCount int64 `msg:",omitempty"`
 	EvictedBytes int64 `msg:",omitempty"`
+	// AbortBefore is the highest cutoff that the cache size has required. An upload without a write since then is aborted.
+	AbortBefore ClusterTime `msg:",omitempty"`
 }
 
 // Group is the objects of one bucket whose keys start with Prefix, and that a rule or limit removes by age.
@@ -69,7 +71,7 @@ func (l *BucketLimits) GetCacheMinAge() time.Duration {
 // IsEqual reports whether r and other have the same contents.
 func (r *Retention) IsEqual(other *Retention) bool {
 	return r.GroupsChangedAt == other.GroupsChangedAt && r.MarkBefore == other.MarkBefore && r.RefreshBefore == other.RefreshBefore &&
-		r.EvictedCount == other.EvictedCount && r.EvictedBytes == other.EvictedBytes && slices.Equal(r.Groups, other.Groups)
+		r.EvictedCount == other.EvictedCount && r.EvictedBytes == other.EvictedBytes && r.AbortBefore == other.AbortBefore && slices.Equal(r.Groups, other.Groups)
 }
 
 // findLongestGroup returns the index of the last of the sorted groups that key is in, or -1.

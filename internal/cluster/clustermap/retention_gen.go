@@ -164,8 +164,8 @@ func (z Group) Msgsize() (s int) {
 func (z *Retention) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.EvictedCount == 0 {
 		zb0001Len--
@@ -174,6 +174,10 @@ func (z *Retention) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.EvictedBytes == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.AbortBefore == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -208,6 +212,11 @@ func (z *Retention) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "EvictedBytes"
 			o = append(o, 0xac, 0x45, 0x76, 0x69, 0x63, 0x74, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
 			o = msgp.AppendInt64(o, z.EvictedBytes)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "AbortBefore"
+			o = append(o, 0xab, 0x41, 0x62, 0x6f, 0x72, 0x74, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+			o = msgp.AppendInt64(o, int64(z.AbortBefore))
 		}
 	}
 	return
@@ -296,6 +305,16 @@ func (z *Retention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "EvictedBytes")
 				return
 			}
+		case "AbortBefore":
+			{
+				var zb0006 int64
+				zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AbortBefore")
+					return
+				}
+				z.AbortBefore = ClusterTime(zb0006)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -314,6 +333,6 @@ func (z *Retention) Msgsize() (s int) {
 	for za0001 := range z.Groups {
 		s += z.Groups[za0001].Msgsize()
 	}
-	s += 16 + msgp.Uint64Size + 11 + msgp.Int64Size + 14 + msgp.Int64Size + 13 + msgp.Int64Size + 13 + msgp.Int64Size
+	s += 16 + msgp.Uint64Size + 11 + msgp.Int64Size + 14 + msgp.Int64Size + 13 + msgp.Int64Size + 13 + msgp.Int64Size + 12 + msgp.Int64Size
 	return
 }

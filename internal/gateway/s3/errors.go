@@ -99,7 +99,8 @@ var storeErrors = []struct {
 		"It admits only an upload or copy without a condition whose bytes and stored headers equal the object's.").setReason(RefusalWriteRule)},
 	{object.ErrConditionRequired, newError(403, "AccessDenied", "A write rule requires If-None-Match: *, or If-Match with an ETag, for the key.").setReason(RefusalWriteRule)},
 	{object.ErrAccessRevoked, newError(403, "AccessDenied", "The access key, its grant or the public prefix has been revoked.")},
-	{object.ErrQuotaExceeded, newError(403, "QuotaExceeded", "The write would exceed the bucket's quota. Delete objects, or ask an administrator to raise it.").setReason(RefusalQuota)},
+	{object.ErrQuotaExceeded, newError(403, "QuotaExceeded", "The write would exceed the bucket's quota. "+
+		"Delete objects, abort unfinished multipart uploads, or ask an administrator to raise it.").setReason(RefusalQuota)},
 	{object.ErrDataLost, newError(500, "DataLost", "The object's data is lost with the disks that held it. Upload it again, or ask an administrator to run 'tenure fsck --delete-lost'.")},
 	{object.ErrNoSuchUpload, newError(404, "NoSuchUpload", "The multipart upload does not exist, or was completed or aborted.")},
 	{object.ErrInvalidPart, newError(400, "InvalidPart", "A listed part does not exist, or has another ETag or checksum.")},

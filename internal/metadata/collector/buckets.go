@@ -154,6 +154,7 @@ func (p *bucketPlanner) planEvictions(current *clustermap.Map, reports cacheRepo
 		for _, report := range reports.counted {
 			if share := report.findBucket(bucket.ID); share != nil {
 				counted.slots.AddHistogram(share.Slots)
+				counted.uploadSlots.AddHistogram(share.UploadSlots)
 			}
 		}
 		for _, report := range reports.covering {

@@ -6,9 +6,10 @@
 // volume from the map once R19 allows it. Storage servers then delete it.
 //
 // On every server, the reporter sends the counts of its shards to both planners, the relocator
-// moves live pieces out of condemned volumes and deletes the lost objects of caches, the entry remover aborts old uploads, and the
+// moves live pieces out of condemned volumes and deletes the lost objects of caches, the entry remover aborts old uploads,
+// the upload evictor aborts those that a cache's size displaces, and the
 // refresher marks the objects of a cache that are read, and copies them forward before their eviction.
-// Each of the last three starts its tasks through a pacer.
+// Each of the last four starts its tasks through a pacer.
 //
 // Start lists the goroutines. Each mutex guards one component's fields, and none is held across
 // a call into another component. An owner calls the refresher while it holds a shard's mutex.
@@ -101,12 +102,16 @@ type Owner interface {
 	ScanCondemned(id clustermap.ShardID, condemned []clustermap.VolumeID, pause metadata.PauseFunc, visit metadata.VisitFunc) (metadata.Evacuation, error)
 	FinishEvacuation(done metadata.Evacuation)
 	ScanUploads(id clustermap.ShardID, isSelected func(clustermap.BucketID) bool, pause metadata.PauseFunc, visit metadata.VisitFunc) error
+	ScanUploadActivity(
+		id clustermap.ShardID, isSelected func(clustermap.BucketID) bool, pause metadata.PauseFunc, visit func(*metadatarpc.Entry, metadata.UploadActivity) error,
+	) error
 	ScanCovered(id clustermap.ShardID, bucket clustermap.BucketID, group clustermap.Group, pause metadata.PauseFunc, visit metadata.VisitFunc) (isClear bool, err error)
 
 	Relocate(entry *metadatarpc.Entry, moves ...metadata.PieceMove) error
 	ReadEntry(bucket clustermap.BucketID, key string) (*metadatarpc.Entry, error)
 	Refresh(entry *metadatarpc.Entry, replacement []object.Piece) error
 	Expire(entry *metadatarpc.Entry) error
+	EvictUpload(entry *metadatarpc.Entry) error
 	DeleteLost(entry *metadatarpc.Entry, lost object.Piece) error
 }
 
@@ -203,7 +208,8 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Col
 	// Each of these has its own goroutine, so that a long scan delays no report.
 	scans := newScanner(shared)
 	remover, refreshes := newEntryRemover(shared, scans), newRefresher(shared)
-	reports := &reporter{environment: shared, isCleared: remover.isCleared, getRefreshedBefore: refreshes.getRefreshedBefore}
+	uploads := newUploadEvictor(shared, remover)
+	reports := &reporter{environment: shared, uploads: uploads, isCleared: remover.isCleared, getRefreshedBefore: refreshes.getRefreshedBefore}
 	scans.startCounts(startSizeReporter(shared))
 	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), scans.recountShards)
 	wakeBucketReporter := sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), reports.reportBuckets)
@@ -211,7 +217,10 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Col
 	wakeRelocator := sched.RunPeriodically(ctx, runtime, options.Interval, newRelocator(shared, scans, wakeReporter).evacuateVolumes)
 	notifyOnChange(dependencies.Watcher, getControllerID, wakeReporter)
 	notifyOnChange(dependencies.Watcher, getLastCondemnation, wakeReporter, wakeRelocator)
-	sched.RunPeriodically(ctx, runtime, options.Interval, remover.removeEntries)
+	sched.RunPeriodically(ctx, runtime, options.Interval, func() {
+		uploads.evictUploads()
+		remover.removeEntries()
+	})
 	refreshes.startRounds(wakeBucketReporter)
 	return &Collector{shared, buckets, refreshes}
 }

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"slices"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -38,7 +39,7 @@ type eviction struct {
 	// limits are those that the plan was made for.
 	limits                            clustermap.BucketLimits
 	cutoff, refreshBefore, markBefore clustermap.ClusterTime
-	// slots are the counts that the plan was made from.
+	// slots are the counts of objects that the plan was made from.
 	slots usage.Histogram
 }
 
@@ -50,12 +51,14 @@ func (e *eviction) raiseCutoff(retention *clustermap.Retention, cutoff clusterma
 			retention.EvictedCount, retention.EvictedBytes = retention.EvictedCount+max(slot.ObjectCount, 0), retention.EvictedBytes+max(slot.ByteCount, 0)
 		}
 	}
-	group.Cutoff = max(group.Cutoff, cutoff)
+	group.Cutoff, retention.AbortBefore = max(group.Cutoff, cutoff), max(retention.AbortBefore, cutoff)
 }
 
 // cacheUsage is the sum of the owners' reports of one cache.
 type cacheUsage struct {
 	slots usage.Histogram
+	// uploadSlots has the unfinished uploads, which planEviction adds to slots.
+	uploadSlots usage.Histogram
 	// refreshedBefore is the write time below which eviction loses no marked object.
 	refreshedBefore clustermap.ClusterTime
 	// isComplete is set if every shard is counted. Otherwise refreshedBefore is 0, and only the cutoff may move, unless isCovered is set.
@@ -98,9 +101,13 @@ func (o *Options) limitEviction(cutoff clustermap.ClusterTime, current *clusterm
 func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucket, counted cacheUsage, history *cacheHistory) eviction {
 	cutoff, _ := clustermap.GetCutoff(current, bucket.ID, "")
 	counted.slots.Prune(cutoff, current.ClusterTime)
+	planned := eviction{limits: bucket.Limits, refreshBefore: bucket.Retention.RefreshBefore, markBefore: bucket.Retention.MarkBefore}
+	planned.slots = slices.Clone(counted.slots)
+	// Expiry also raises cutoff, and removes no upload.
+	counted.uploadSlots.Prune(bucket.Retention.AbortBefore, current.ClusterTime)
+	counted.slots.AddHistogram(counted.uploadSlots)
 	slots, limitBytes := counted.slots, bucket.Limits.CacheBytes
 	totalBytes := slots.GetBytesSince(0)
-	planned := eviction{limits: bucket.Limits, refreshBefore: bucket.Retention.RefreshBefore, markBefore: bucket.Retention.MarkBefore, slots: slots}
 	required := slots.FindCutoff(max(limitBytes, totalBytes-totalBytes/evictionStepDivisor))
 	// Without growth or credit, no further refresh would start.
 	isIdle := counted.isComplete && history.recordSize(totalBytes, limitBytes) == 0 && history.creditBytes <= 0 && counted.refreshedBefore >= planned.refreshBefore

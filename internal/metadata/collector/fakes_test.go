@@ -286,6 +286,12 @@ func (o *fakeOwner) ScanUploads(_ clustermap.ShardID, _ func(clustermap.BucketID
 	return o.scanUploads(visit)
 }
 
+func (*fakeOwner) ScanUploadActivity(
+	clustermap.ShardID, func(clustermap.BucketID) bool, metadata.PauseFunc, func(*metadatarpc.Entry, metadata.UploadActivity) error,
+) error {
+	return nil
+}
+
 func (*fakeOwner) GetBucketSizes() []usage.BucketSize { return nil }
 
 func (o *fakeOwner) DeferQuotaRefusals(start, end time.Duration) {

@@ -135,7 +135,7 @@ func (c *retentionChange) applyChange(draft *clustermap.Draft) {
 			next.GroupsChangedAt = draft.Version
 		}
 		if bucket.Limits.CacheBytes == 0 {
-			next.RefreshBefore, next.MarkBefore = 0, 0
+			next.RefreshBefore, next.MarkBefore, next.AbortBefore = 0, 0, 0
 		} else if planned, isPlanned := c.evictions[bucket.ID]; isPlanned && planned.limits == bucket.Limits && len(next.Groups) > 0 && next.Groups[0].Prefix == "" {
 			planned.raiseCutoff(&next, c.options.limitEviction(planned.cutoff, &draft.Map, &bucket.Limits))
 			next.RefreshBefore, next.MarkBefore = planned.refreshBefore, planned.markBefore

@@ -111,6 +111,8 @@ type bucketShare struct {
 	Slots usage.Histogram
 	// RefreshedBefore is the write time below which every marked object of a cache has been refreshed.
 	RefreshedBefore clustermap.ClusterTime
+	// UploadSlots has the unfinished uploads of a cache, by the time of their last write.
+	UploadSlots usage.Histogram
 }
 
 // hitMark records that the version of Key that was written or refreshed at WrittenAt has been read.

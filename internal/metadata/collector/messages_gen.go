@@ -619,8 +619,8 @@ func (z *bucketReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *bucketShare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	o = msgp.AppendInt64(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ObjectBytes)
@@ -632,6 +632,11 @@ func (z *bucketShare) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, int64(z.RefreshedBefore))
+	o, err = z.UploadSlots.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UploadSlots")
+		return
+	}
 	return
 }
 
@@ -712,6 +717,14 @@ func (z *bucketShare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.UploadSlots.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UploadSlots")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -726,7 +739,7 @@ func (z *bucketShare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *bucketShare) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Slots.Msgsize() + msgp.Int64Size
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Slots.Msgsize() + msgp.Int64Size + z.UploadSlots.Msgsize()
 	return
 }
 

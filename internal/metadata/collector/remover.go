@@ -38,10 +38,10 @@ func (r *entryRemover) removeEntries() {
 	}
 }
 
-// startRemoval deletes entry in the background, if that version is still current.
-func (r *entryRemover) startRemoval(tasks *taskGroup, entry *metadatarpc.Entry) error {
+// startRemoval passes entry to remove, which is a method of the Owner, in the background.
+func (r *entryRemover) startRemoval(tasks *taskGroup, entry *metadatarpc.Entry, remove func(*metadatarpc.Entry) error) error {
 	return tasks.startTask(getTaskCost(entry), 0, func() error {
-		err := r.Owner.Expire(entry)
+		err := remove(entry)
 		if err == nil {
 			r.counters.expiredCount.Add(1)
 		} else if !errors.Is(err, metadata.ErrEntryChanged) && !metadata.IsShardUnavailable(err) {
@@ -70,7 +70,7 @@ func (r *entryRemover) abortUploads(current *clustermap.Map) {
 			if latest, err := r.Watcher.Refresh(); err != nil || !r.options.isUploadExpired(latest, upload) {
 				return err
 			}
-			return r.startRemoval(tasks, upload)
+			return r.startRemoval(tasks, upload, r.Owner.Expire)
 		})
 	})
 }
@@ -90,7 +90,7 @@ func (r *entryRemover) clearGroups(current *clustermap.Map) {
 			tasks := r.pacer.newGroup()
 			defer tasks.waitForTasks()
 			isClear, err := r.Owner.ScanCovered(id, group.Bucket, clustermap.Group{Prefix: group.Prefix, Cutoff: group.Cutoff}, r.scanner.pauseScan,
-				func(entry *metadatarpc.Entry) error { return r.startRemoval(tasks, entry) })
+				func(entry *metadatarpc.Entry) error { return r.startRemoval(tasks, entry, r.Owner.Expire) })
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			if r.clearedShards[group] == nil {

@@ -21,6 +21,7 @@ const (
 // reporter sends the counts of one metadata server's shards to the planners.
 type reporter struct {
 	*environment
+	uploads *uploadEvictor
 	// isCleared reports whether a shard holds no entry that a group covers.
 	isCleared func(groupReference, clustermap.ShardID) bool
 	// getRefreshedBefore is that of the refresher.
@@ -88,6 +89,10 @@ func (r *reporter) reportBuckets() {
 				buckets[bucket.ID].RefreshedBefore = min(buckets[bucket.ID].RefreshedBefore, r.getRefreshedBefore(markScope{shard.ID, bucket.ID}))
 				isActive := shard.Map.GetVolumeClass(bucket.ID, group.Key.Prefix) != clustermap.ClassStable
 				buckets[bucket.ID].addGroup(group, isActive, bucket.Limits.CacheBytes > 0 && bucket.Retention.GroupsChangedAt <= shard.CountedVersion)
+				if group.Key.IsUpload && bucket.Limits.CacheBytes > 0 {
+					_, byteCount := group.Slots.GetTotals()
+					buckets[bucket.ID].UploadSlots.AddHistogram(r.uploads.getSlots(shard.ID, bucket.ID, byteCount))
+				}
 			}
 		}
 	})

@@ -89,7 +89,7 @@ func listBuckets(usage *collector.Usage, nodes []nodeSnapshot) []BucketStatus {
 // getShares returns the used share of the cache size and of the quota, or 0 for a limit that is not set.
 func (b BucketStatus) getShares() (cacheShare, quotaShare float64) {
 	if b.CacheBytes > 0 {
-		cacheShare = float64(b.ObjectBytes) / float64(b.CacheBytes)
+		cacheShare = float64(b.ObjectBytes+b.UploadBytes) / float64(b.CacheBytes)
 	}
 	if b.QuotaBytes > 0 {
 		quotaShare = float64(b.ObjectBytes+b.UploadBytes) / float64(b.QuotaBytes)
