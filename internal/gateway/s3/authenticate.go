@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/base64"
 	"errors"
-	"net"
 	"regexp"
 	"slices"
 	"time"
@@ -40,20 +39,6 @@ var plainForwardedPattern = regexp.MustCompile(`(?i)(^|[,;\s])proto="?http\b`)
 
 func newChallenge(message string) *apiError {
 	return newError(401, "AccessDenied", "%s", message).setHeader("WWW-Authenticate", `Basic realm="Tenure"`)
-}
-
-// peer describes the client's end of a connection.
-type peer struct {
-	address string
-	// isLocal is set if the client runs on the gateway's machine.
-	isLocal, usesTLS bool
-}
-
-func describePeer(connection net.Conn, usesTLS bool) peer {
-	local, _ := connection.LocalAddr().(*net.TCPAddr)
-	remote, _ := connection.RemoteAddr().(*net.TCPAddr)
-	isLocal := local != nil && remote != nil && (remote.IP.IsLoopback() || remote.IP.Equal(local.IP))
-	return peer{address: remote.String(), isLocal: isLocal, usesTLS: usesTLS}
 }
 
 // credentials describes how a request names its sender. The sender itself is the principal of request.api.
@@ -173,11 +158,11 @@ func (a *authenticator) isConfidential(r *request) bool {
 	switch {
 	case hasPlainHop(&r.message):
 		return false
-	case r.peer.usesTLS || a.proxyTerminatesTLS:
+	case r.peer.UsesTLS || a.proxyTerminatesTLS:
 		return true
 	}
 	// A proxy on the gateway's machine does not make its clients local.
-	return r.peer.isLocal && !r.hasField(fieldForwardedFor) && !r.hasField(fieldForwarded)
+	return r.peer.IsLocal && !r.hasField(fieldForwardedFor) && !r.hasField(fieldForwarded)
 }
 
 // hasPlainHop reports whether any of the proxies that relayed m has received it over plain HTTP.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"tenure/internal/gateway/http1"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -56,7 +58,7 @@ func TestBasicAuthenticationNeedsAConfidentialConnection(t *testing.T) {
 		server := newServerWithoutLoops(newMemoryStore(), options)
 		prepareRequest := func(credentials string) error {
 			connection := addressedConnection{remoteIP: test.remoteIP}
-			r := server.acquireRequest(connection, new(describePeer(connection, test.usesTLS)))
+			r := server.acquireRequest(connection, new(http1.DescribePeer(connection, test.usesTLS)))
 			r.method, r.target = []byte("GET"), []byte("/bucket/key")
 			require.NoError(t, r.parseHeaderBlock([]byte(credentials+"\n"+test.header)))
 			return r.prepareRequest()

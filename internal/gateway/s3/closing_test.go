@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"tenure/internal/gateway/http1"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -38,12 +40,12 @@ func TestLastResponseIsCompleteDespiteUnreadInput(t *testing.T) {
 func TestRefusedSlowUploadCanBeSentToItsEnd(t *testing.T) {
 	f := startFixture(t)
 	f.credentials.SecretAccessKey = "incorrect"
-	for _, size := range []int{1 << 20, maxDrainBytes + 1} {
+	for _, size := range []int{1 << 20, http1.MaxDrainBytes + 1} {
 		text := f.encodeSigned("PUT", "/bucket/key", strings.Repeat("a", size), "x-amz-content-sha256: UNSIGNED-PAYLOAD")
 		connection := f.openConnection().sendText(text[:10_000])
 		_, err := connection.reader.Peek(1)
 		require.NoError(t, err, "the refusal must not wait for the body")
-		time.Sleep(lingerTimeout + 100*time.Millisecond)
+		time.Sleep(http1.LingerTimeout + 100*time.Millisecond)
 		connection.sendText(text[10_000:20_000]).sendText(text[20_000:]).readReply().requireStatus(t, 403, "SignatureDoesNotMatch")
 	}
 }
@@ -84,7 +86,7 @@ func TestRequestOfAClientThatLeftWhileItWaitedDoesNotStart(t *testing.T) {
 	departed := f.openConnection().sendText(f.encodeSigned("PUT", "/bucket/departed", "body"))
 	require.NoError(t, departed.CloseWrite())
 	waiting := f.openConnection().sendText(f.encodeSigned("GET", "/bucket/departed", ""))
-	time.Sleep(2 * halfCloseStartGrace) // Both requests wait in the listener's backlog.
+	time.Sleep(2 * http1.HalfCloseStartGrace) // Both requests wait in the listener's backlog.
 	server := newTestServer(f.store, f.server.loops, getTestOptions())
 	go func() { _ = server.Serve(listener) }()
 	departed.readReply().requireStatus(t, 503, "SlowDown")

@@ -11,7 +11,7 @@ import (
 // maxWriteBytes is the most content that is written under one deadline.
 const maxWriteBytes = 256 << 10
 
-// sendContent sends and closes the response's content, under the transferTimer's deadlines.
+// sendContent sends and closes the response's content, under the http1.TransferTimer's deadlines.
 func (r *request) sendContent(output *bufio.Writer) error {
 	content := r.response.content
 	defer content.Close()
@@ -37,12 +37,12 @@ func (c *contentWriter) Write(data []byte) (total int, err error) {
 		return c.output.Write(data)
 	}
 	for total < len(data) && err == nil {
-		if err := c.timer.connection.SetWriteDeadline(c.timer.beginTransfer()); err != nil {
+		if err := c.timer.BeginWrite(); err != nil {
 			return total, err
 		}
 		var count int
 		count, err = c.output.Write(data[total:min(total+maxWriteBytes, len(data))])
-		c.timer.endTransfer(count)
+		c.timer.EndTransfer(count)
 		total += count
 	}
 	return total, err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tenure/internal/gateway/admission"
+	"tenure/internal/gateway/http1"
 
 	"github.com/stretchr/testify/require"
 )
@@ -31,7 +32,7 @@ func (f *fixture) requireChargedMemory(initialBytes int64, connectionCount int) 
 }
 
 func formatPaddedHead(request, framing string) string {
-	return fmt.Sprintf("%s HTTP/1.1\r\nHost: a\r\nUser-Agent: %s\r\n%s\r\n\r\n", request, strings.Repeat("a", maxHeaderBytes-1000), framing)
+	return fmt.Sprintf("%s HTTP/1.1\r\nHost: a\r\nUser-Agent: %s\r\n%s\r\n\r\n", request, strings.Repeat("a", http1.MaxHeadBytes-1000), framing)
 }
 
 func TestRefusedUploadsHoldNoMemory(t *testing.T) {
@@ -85,7 +86,7 @@ func TestResponseWaitsForItsClientOnlyWithinTheBudget(t *testing.T) {
 			if budgetBytes == 0 {
 				return f.server.counters.rejectedRequests.Load() > 0 && f.server.GetStatistics().OpenConnections == 0
 			}
-			return f.memory.GetUsedBytes() >= admission.RequestBytes+readBufferBytes+writeBufferBytes
+			return f.memory.GetUsedBytes() >= admission.RequestBytes+http1.ReadBufferBytes+http1.WriteBufferBytes
 		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"tenure/internal/gateway/admission"
 	"tenure/internal/gateway/api"
+	"tenure/internal/gateway/http1"
 	"tenure/internal/object"
 )
 
@@ -87,6 +88,8 @@ var storeErrors = []struct {
 	{object.ErrPreconditionFailed, errPrecondition},
 	{object.ErrOverloaded, errRefused},
 	{admission.ErrExhausted, errOverloaded},
+	{http1.ErrMalformed, errMalformedHTTP},
+	{http1.ErrHeadTooLarge, errHeadTooLarge},
 	{api.ErrAnonymous, errAnonymous},
 	{object.ErrSourcePrecondition, errPrecondition.addDetail("Condition", "x-amz-copy-source-if-*")},
 	{object.ErrNoSuchBucket, newError(404, "NoSuchBucket", "The specified bucket does not exist.")},

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/gateway/api"
+	"tenure/internal/gateway/http1"
 	"tenure/internal/gateway/sigv4"
 )
 
@@ -37,7 +38,7 @@ func newFuzzRequest(method, target, body string) *request {
 }
 
 func newStoreRequest(store api.Store, method, target, body string) *request {
-	r := newServerWithoutLoops(store, getTestOptions()).acquireRequest(noDeadlines{}, &peer{isLocal: true})
+	r := newServerWithoutLoops(store, getTestOptions()).acquireRequest(noDeadlines{}, &http1.Peer{IsLocal: true})
 	r.method, r.target, r.body, r.contentLength = []byte(method), []byte(target), strings.NewReader(body), int64(len(body))
 	r.presentFields = 1 << fieldContentLength
 	r.startedAt, _ = time.Parse(sigv4.TimeFormat, fuzzTimestamp)
@@ -137,9 +138,9 @@ func FuzzFraming(f *testing.F) {
 	f.Add("GET /bucket/key HTTP/1.0\nConnection: keep-alive\n\nnext")
 	f.Add("PUT /bucket/key HTTP/1.1\r\nHost: h\r\nContent-Length : 4\r\n\r\nbody")
 	f.Fuzz(func(t *testing.T, text string) {
-		input := connectionInput{source: iotest.HalfReader(strings.NewReader(text))}
-		_, _ = input.acquireReader().Peek(1)
-		head, err := peekHead(input.reader, func() error { return nil })
+		input := http1.NewInput(iotest.HalfReader(strings.NewReader(text)))
+		_, _ = input.AcquireReader().Peek(1)
+		head, err := http1.PeekHead(input.AcquireReader(), func() error { return nil })
 		if head == nil || err != nil {
 			return
 		}
@@ -147,11 +148,11 @@ func FuzzFraming(f *testing.F) {
 		if _, err := parsed.parseHead(head); err != nil {
 			return
 		}
-		_, _ = input.reader.Discard(len(head))
+		_, _ = input.AcquireReader().Discard(len(head))
 		var content []byte
 		if parsed.contentLength != 0 {
-			var body framedBody
-			body.reset(&input, parsed.contentLength)
+			var body http1.Body
+			body.Reset(input, parsed.contentLength, checkTrailer)
 			if content, err = io.ReadAll(&body); err != nil {
 				return
 			}
@@ -165,7 +166,7 @@ func FuzzFraming(f *testing.F) {
 		if err != nil {
 			return
 		}
-		remainder, _ := io.ReadAll(&input)
+		remainder, _ := io.ReadAll(input)
 		expectedRemainder, _ := io.ReadAll(reference)
 		require.Equal(t, []string{expected.Method, expected.RequestURI, string(expectedContent), string(expectedRemainder)},
 			[]string{string(parsed.method), string(parsed.target), string(content), string(remainder)})

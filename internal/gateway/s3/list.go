@@ -35,7 +35,7 @@ func startListing(r *request, root, limitParameter string, input object.ListInpu
 	if encoding != "" && !strings.EqualFold(encoding, "url") {
 		return nil, newArgumentError(`encoding-type must be "url", not %.100q.`, encoding)
 	}
-	r.client.markBulk()
+	r.client.MarkBulk()
 	page = &listing{input: input, isEncoded: encoding != ""}
 	if page.result, err = r.api.ListEntries(&input); err != nil {
 		return nil, err

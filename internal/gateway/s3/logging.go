@@ -12,7 +12,7 @@ import (
 func describeRequest(r *request, failure *apiError, duration time.Duration) accesslog.Entry {
 	entry := accesslog.Entry{
 		Time: r.startedAt, Duration: duration, KeyID: r.api.GetClaimedKeyID(), Authentication: r.credentials.method,
-		Address: r.peer.address, ForwardedFor: r.fields[fieldForwardedFor],
+		Address: r.peer.Address, ForwardedFor: r.fields[fieldForwardedFor],
 		Operation: r.operation.name, Bucket: r.name.Bucket, Key: removeCredentials(r.name.Key),
 		IfMatch: r.fields[fieldIfMatch], IfNoneMatch: r.fields[fieldIfNoneMatch],
 		Status: r.response.status, ETag: r.response.etag, ByteCount: r.payload.readCount,

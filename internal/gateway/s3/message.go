@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"tenure/internal/gateway/http1"
 	"tenure/internal/gateway/sigv4"
 	"tenure/internal/object"
 )
@@ -69,7 +70,7 @@ func (m *message) parseHeaderBlock(block []byte) error {
 	start := len(m.arena)
 	m.arena = append(m.arena, block...)
 	for remaining := m.arena[start:]; len(remaining) > 0; {
-		length := findControlCharacter(remaining)
+		length := http1.FindControlCharacter(remaining)
 		line, ending := remaining[:length], remaining[length:]
 		if len(ending) > 0 && ending[0] == '\r' {
 			ending = ending[1:]
@@ -81,8 +82,8 @@ func (m *message) parseHeaderBlock(block []byte) error {
 			continue
 		}
 		colon := 0
-		for ; colon < length && lowerTokenBytes[line[colon]] != 0; colon++ {
-			line[colon] = lowerTokenBytes[line[colon]]
+		for ; colon < length && http1.LowerTokenBytes[line[colon]] != 0; colon++ {
+			line[colon] = http1.LowerTokenBytes[line[colon]]
 		}
 		if colon == 0 || colon == length || line[colon] != ':' {
 			return errHeaderLine

@@ -199,7 +199,7 @@ func completeUpload(r *request) (err error) {
 // formatLocation returns the absolute URL under which the client addressed the object.
 func formatLocation(r *request) string {
 	location := url.URL{Scheme: "http", Host: string(r.fields[fieldHost]), Path: string(r.path), RawPath: string(sigv4.AppendEncodedPath(nil, r.path))}
-	if r.peer.usesTLS || bytes.EqualFold(r.fields[fieldForwardedProtocol], []byte("https")) {
+	if r.peer.UsesTLS || bytes.EqualFold(r.fields[fieldForwardedProtocol], []byte("https")) {
 		location.Scheme = "https"
 	}
 	return location.String()

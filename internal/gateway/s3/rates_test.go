@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"tenure/internal/gateway/http1"
+
 	"github.com/stretchr/testify/require"
 )
 
-// Each transfer keeps far above minBytesPerSecond for twice the StallTimeout, and then finishes at full speed.
+// Each transfer keeps far above http1.MinBytesPerSecond for twice the StallTimeout, and then finishes at full speed.
 const (
 	steadyStallTimeout = 3 * time.Second
 	steadyInterval     = 50 * time.Millisecond
@@ -57,7 +59,7 @@ func TestConnectionsWithoutInputAreClosedBeforeAClientsIdleOne(t *testing.T) {
 	f := startFixture(t, func(options *testOptions) { options.MaxConnections, options.SpareConnections = 8, 1 })
 	text, client := f.encodeSigned("GET", "/", ""), f.openConnection()
 	client.sendText(text).readReply().requireStatus(t, 200, "")
-	time.Sleep(minIdleTime)
+	time.Sleep(http1.MinIdleTime)
 	var closedCount atomic.Int32
 	for range 20 {
 		silent := f.openConnection()

@@ -95,7 +95,7 @@ func readCurrentVersion(r *request, initialBytes int64) error {
 		return nil
 	}
 	if selected.length > smallBodyBytes {
-		r.client.markBulk()
+		r.client.MarkBulk()
 	}
 	version = version.SelectRange(selected.offset, selected.length)
 	if version, err = reserveDownload(r, version, initialBytes+min(selected.length, maxReadBufferBytes)); err != nil {

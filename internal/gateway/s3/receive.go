@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"tenure/internal/gateway/admission"
+	"tenure/internal/gateway/http1"
 	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
 )
@@ -119,23 +120,23 @@ func (r *request) releaseReceived() {
 	r.received = receivedBody{}
 }
 
-// readConnection reads the next bytes of the body under the transferTimer's deadlines. It clears r.body at the end.
+// readConnection reads the next bytes of the body under the http1.TransferTimer's deadlines. It clears r.body at the end.
 func (r *request) readConnection(data []byte) (int, error) {
 	if r.body == nil {
 		return 0, io.EOF
 	}
-	framed, isFramed := r.body.(*framedBody)
-	mayWait := !isFramed || !framed.hasBufferedBytes()
-	if mayWait && r.timer.connection.SetReadDeadline(r.timer.beginTransfer()) != nil {
+	framed, isFramed := r.body.(*http1.Body)
+	mayWait := !isFramed || !framed.HasBufferedBytes()
+	if mayWait && r.timer.BeginRead() != nil {
 		return 0, errIncompleteBody
 	}
 	count, err := r.body.Read(data)
 	if mayWait {
-		r.timer.endTransfer(count)
+		r.timer.EndTransfer(count)
 	}
-	if r.holdsReadBuffer && framed.input.reader == nil {
+	if r.holdsReadBuffer && !framed.HoldsReadBuffer() {
 		r.holdsReadBuffer = false
-		r.api.Memory.ReleaseMemory(readBufferBytes)
+		r.api.Memory.ReleaseMemory(http1.ReadBufferBytes)
 	}
 	switch r.isBodyBroken = err != nil && !errors.Is(err, io.EOF); {
 	case err == nil:

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/gateway/admission"
+	"tenure/internal/gateway/http1"
 	"tenure/internal/object"
 )
 
@@ -28,7 +29,7 @@ func TestStoreIsCalledOnlyAfterASmallBodyHasArrived(t *testing.T) {
 		connection := f.openConnection().sendText(text[:2000])
 		expectedBytes := int64(admission.RequestBytes + initialReceiveBytes)
 		if text == streaming.String() { // Its framing exceeds smallBodyBytes, so it keeps the read buffer.
-			expectedBytes += readBufferBytes
+			expectedBytes += http1.ReadBufferBytes
 		}
 		waitUntil(t, func() bool { return f.memory.GetUsedBytes() == expectedBytes })
 		connection.sendText(text[2000 : len(text)-1])

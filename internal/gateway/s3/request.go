@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tenure/internal/gateway/api"
+	"tenure/internal/gateway/http1"
 	"tenure/internal/object"
 )
 
@@ -29,8 +30,8 @@ type request struct {
 // requestState is zeroed between requests.
 type requestState struct {
 	// Set by the transport.
-	peer   *peer
-	client requestClient
+	peer   *http1.Peer
+	client http1.Client
 	body   io.Reader
 	// continueConnection is the client's connection while the client waits for "100 Continue".
 	continueConnection net.Conn
@@ -40,7 +41,7 @@ type requestState struct {
 	// isBodyBroken is set once a read of body has failed.
 	isBodyBroken          bool
 	output                *bufio.Writer
-	timer                 transferTimer
+	timer                 http1.TransferTimer
 	startedAt, finishedAt time.Time
 
 	// id is the value of x-amz-request-id.
@@ -55,7 +56,7 @@ type requestState struct {
 	putInput   object.PutInput
 }
 
-func (s *Server) acquireRequest(connection deadlineSetter, client *peer) *request {
+func (s *Server) acquireRequest(connection http1.DeadlineSetter, client *http1.Peer) *request {
 	r, _ := s.requestPool.Get().(*request)
 	if r == nil {
 		r = &request{server: s}
@@ -63,7 +64,7 @@ func (s *Server) acquireRequest(connection deadlineSetter, client *peer) *reques
 	r.response.reset()
 	r.peer, r.operation, r.api, r.startedAt = client, &s.operations[0], s.service.NewRequest(), time.Now()
 	r.api.Client = &r.client
-	r.timer = transferTimer{connection: connection, options: &s.options, expiresAt: r.startedAt.Add(s.options.RequestTimeout)}
+	r.timer = http1.NewTransferTimer(connection, &s.options.Options, r.startedAt)
 	var random [len(r.id) / 2]byte
 	binary.LittleEndian.PutUint64(random[:], rand.Uint64())
 	hex.Encode(r.id[:], random[:])

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/gateway/http1"
 	"tenure/internal/gateway/sigv4"
 )
 
@@ -32,7 +33,7 @@ func TestControlCharactersAreFoundAtEveryIndex(t *testing.T) {
 				if text[index] = byte(character); character < ' ' && character != '\t' || character == 0x7f {
 					expected = index
 				}
-				require.Equal(t, expected, findControlCharacter(text), "%q", text)
+				require.Equal(t, expected, http1.FindControlCharacter(text), "%q", text)
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-// Package s3 serves the S3 protocol over an api.Service: HTTP, signatures,
+// Package s3 serves the S3 protocol over an api.Service and an http1.Server: signatures,
 // payload verification, XML and limits. It keeps no state that outlives a request.
 //
 // A header or query parameter that could change a request's meaning is either
@@ -14,6 +14,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway/api"
+	"tenure/internal/gateway/http1"
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/logging"
 	"tenure/internal/platform/md5batch"
@@ -27,22 +28,17 @@ const (
 
 // Server is an S3 endpoint.
 type Server struct {
+	*http1.Server
 	operations    []operation
 	authenticator authenticator
 	service       *api.Service
 	loops         *eventloop.Pool
-	listener      atomic.Pointer[eventloop.Listener]
 	options       Options
 	logger        *slog.Logger
 	requestPool   sync.Pool
 	md5Queues     [sched.MaxLoopCount]md5batch.Queue
 
-	handshakes, heads unfinishedList
-	// handshakeTurn is held by the first handshake that waits for memory.
-	handshakeTurn *sched.Semaphore
-
-	isAccepting, isDraining, isStopping atomic.Bool
-	connectionCount, requestCount       atomic.Int64
+	requestCount atomic.Int64
 	// pipelineCount counts the hashPipelines, and hashingCount their goroutines.
 	pipelineCount, hashingCount atomic.Int64
 	counters                    counters
@@ -53,7 +49,8 @@ type Server struct {
 // NewServer returns a Server that is ready for Serve. options starts from GetDefaultOptions.
 // Requests run on loops, so service must block only through loops as its sched.Runtime.
 func NewServer(service *api.Service, loops *eventloop.Pool, options Options, logger *slog.Logger) *Server {
-	server := &Server{service: service, loops: loops, options: options, logger: logger, startedAt: time.Now(), handshakeTurn: sched.NewSemaphore(loops, 1)}
+	server := &Server{service: service, loops: loops, options: options, logger: logger, startedAt: time.Now()}
+	server.Server = http1.NewServer(server, service.GetMemoryBudget(), loops, options.Options, logger)
 	server.authenticator.proxyTerminatesTLS, server.operations = options.ProxyTerminatesTLS, newOperations()
 	service.SubscribeClusterTime(func(now clustermap.ClusterTime) { loops.SetLogicalTime(int64(now)) })
 	return server

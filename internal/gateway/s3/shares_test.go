@@ -18,6 +18,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway/accesskey"
 	"tenure/internal/gateway/admission"
+	"tenure/internal/gateway/http1"
 	"tenure/internal/object"
 )
 
@@ -95,7 +96,7 @@ func TestRequestsThatWaitForMemoryCannotFillTheBudget(t *testing.T) {
 	f := startFixture(t, func(options *testOptions) { options.MaxBufferedBytes = limitBytes })
 	var requests []*request
 	for {
-		r := f.server.acquireRequest(noDeadlines{}, &peer{})
+		r := f.server.acquireRequest(noDeadlines{}, &http1.Peer{})
 		if r.api.Memory.Grow(admission.RequestBytes) != nil || r.growReceived(initialReceiveBytes) != nil {
 			r.release()
 			break

@@ -67,7 +67,7 @@ func (c *operationCounters) recordRequest(status int, latency time.Duration) {
 // GetStatistics returns a snapshot of the counters.
 func (s *Server) GetStatistics() Statistics {
 	statistics := Statistics{
-		OpenConnections:  s.connectionCount.Load(),
+		OpenConnections:  s.CountConnections(),
 		RequestsInFlight: s.requestCount.Load(),
 		RejectedRequests: s.counters.rejectedRequests.Load(),
 		ReceivedBytes:    s.counters.receivedBytes.Load(),

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/gateway/admission"
+	"tenure/internal/gateway/http1"
 	"tenure/internal/object"
 	"tenure/internal/platform/sched"
 )
@@ -40,7 +41,7 @@ func TestMalformedHTTP(t *testing.T) {
 	const start = "GET / HTTP/1.1\r\nHost: a\r\n"
 	f.openConnection().sendText("not HTTP\r\n\r\n").readReply().requireStatus(t, 400, "BadRequest")
 	f.openConnection().sendText(start+strings.Repeat("a: b\r\n", 300)+"\r\n").readReply().requireStatus(t, 400, "RequestHeaderSectionTooLarge")
-	f.openConnection().sendText((start + "a: " + strings.Repeat("b", maxHeaderBytes))[:maxHeaderBytes]).readReply().requireStatus(t, 400, "RequestHeaderSectionTooLarge")
+	f.openConnection().sendText((start + "a: " + strings.Repeat("b", http1.MaxHeadBytes))[:http1.MaxHeadBytes]).readReply().requireStatus(t, 400, "RequestHeaderSectionTooLarge")
 	f.openConnection().sendText("GET /bucket/%zz HTTP/1.1\r\nHost: a\r\n\r\n").readReply().requireStatus(t, 400, "InvalidURI")
 }
 
@@ -121,7 +122,7 @@ func TestConnectionLimit(t *testing.T) {
 	waitUntil(t, func() bool { return f.server.GetStatistics().OpenConnections == 1 })
 
 	// An idle connection makes room.
-	time.Sleep(minIdleTime)
+	time.Sleep(http1.MinIdleTime)
 	waitUntil(t, func() bool { return f.openConnection().sendText(text).readReply().status == 200 })
 	_, err := first.reader.ReadByte()
 	require.ErrorIs(t, err, io.EOF)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tenure/internal/gateway/admission"
+	"tenure/internal/gateway/http1"
 
 	"github.com/stretchr/testify/require"
 )
@@ -22,16 +23,10 @@ func enableTLS(options *testOptions) {
 	options.TLS = &tls.Config{Certificates: reference.TLS.Certificates}
 }
 
-func (l *unfinishedList) countEntries() int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.entries.Len()
-}
-
 func TestStalledHandshakesAndHeadsYieldToANewClient(t *testing.T) {
 	const stalledCount = 48
 	limits := map[string]func(*testOptions){
-		"memory":      func(options *testOptions) { options.MaxBufferedBytes = stalledCount * unfinishedBytes },
+		"memory":      func(options *testOptions) { options.MaxBufferedBytes = stalledCount * http1.UnfinishedBytes },
 		"connections": func(options *testOptions) { options.MaxConnections, options.SpareConnections = stalledCount, 4 },
 		"backlog":     func(options *testOptions) { options.MaxConnections, options.SpareConnections = stalledCount/2, 4 },
 	}
@@ -48,7 +43,7 @@ func TestStalledHandshakesAndHeadsYieldToANewClient(t *testing.T) {
 					f.openConnection().sendText(prefix)
 				}
 				waitUntil(t, func() bool {
-					return f.server.handshakes.countEntries()+f.server.heads.countEntries() >= stalledCount/4 && f.server.loops.CountSilentClients() == 0
+					return f.server.CountUnfinished() >= stalledCount/4 && f.server.loops.CountSilentClients() == 0
 				})
 				for range 8 {
 					var client net.Conn = f.openConnection()
@@ -72,10 +67,10 @@ func TestStalledHandshakesAndHeadsYieldToANewClient(t *testing.T) {
 
 func TestEvictedHeadIsAnsweredWithSlowDownAndCounted(t *testing.T) {
 	f := startFixture(t, func(options *testOptions) {
-		options.MaxBufferedBytes, options.HeaderTimeout = 8*unfinishedBytes, time.Hour
+		options.MaxBufferedBytes, options.HeaderTimeout = 8*http1.UnfinishedBytes, time.Hour
 	})
 	oldest := f.openConnection().sendText("GET")
-	waitUntil(t, func() bool { return f.server.heads.countEntries() == 1 })
+	waitUntil(t, func() bool { return f.server.CountUnfinished() == 1 })
 	for range 8 {
 		f.openConnection().sendText("GET")
 	}
@@ -91,13 +86,7 @@ func TestHandshakeWaitsForMemory(t *testing.T) {
 	taken := f.takeMemory(limitBytes)
 	client, result := tls.Client(f.openConnection(), &tls.Config{InsecureSkipVerify: true}), make(chan error)
 	go func() { result <- client.Handshake() }()
-	waitUntil(t, func() bool {
-		isFree := f.server.handshakeTurn.Acquire(1, 0)
-		if isFree {
-			f.server.handshakeTurn.Release(1)
-		}
-		return !isFree
-	})
+	waitUntil(t, func() bool { return f.server.CountQueuedHandshakes() == 1 })
 	taken.Release()
 	require.NoError(t, <-result)
 }
@@ -110,7 +99,7 @@ func TestLongHandshakeMessageClosesTheConnection(t *testing.T) {
 	connection := f.openConnection()
 	_, _ = io.WriteString(connection, recordHeader+"\x01\x00\xff\xff"+strings.Repeat("a", 4092)+strings.Repeat(recordHeader+strings.Repeat("a", 4096), 14))
 	waitUntil(t, func() bool {
-		return f.server.loops.CountSilentClients() == 0 && f.server.handshakes.countEntries() == 0
+		return f.server.loops.CountSilentClients() == 0 && f.server.CountUnfinished() == 0
 	})
 	require.NoError(t, connection.SetDeadline(time.Now().Add(30*time.Second)))
 	_, err := io.Copy(io.Discard, connection)

@@ -10,9 +10,6 @@ import (
 	"tenure/internal/object"
 )
 
-// maxFramedBytes is a Content-Length that no valid body reaches, aws-chunked framing included.
-const maxFramedBytes = object.MaxPutBytes + object.MaxPutBytes/16
-
 func putObject(r *request) (err error) {
 	r.putInput.Write = r.getWrite()
 	if r.putInput.Headers, err = collectStoredHeaders(&r.message); err != nil {

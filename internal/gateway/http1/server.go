@@ -1,72 +1,78 @@
-package s3
+// Package http1 is an HTTP/1.1 server on event loops: connections and their limits, TLS, the framing of heads and bodies, and
+// the timeouts of transfers. A connection has a task and a buffer only while it has input. Its Handler parses the headers and writes the response.
+package http1
 
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math"
 	"net"
 	"sync/atomic"
 	"time"
 
-	"tenure/internal/object"
+	"tenure/internal/gateway/admission"
 	"tenure/internal/platform/eventloop"
+	"tenure/internal/platform/logging"
+	"tenure/internal/platform/sched"
 )
 
 const (
 	// pollInterval is the time between the checks of Shutdown, and between attempts to accept or to make room after one has failed.
 	pollInterval = 20 * time.Millisecond
-	// minIdleTime is the least time for which a connection is idle before it is closed. A busy
+	// MinIdleTime is the least time for which a connection is idle before it is closed. A busy
 	// client would send its next request meanwhile, so it gets "Connection: close" instead.
-	minIdleTime = time.Second
+	MinIdleTime = time.Second
 	// minSilentTime replaces it for a connection that has never sent a byte. silentShareDivisor is the ratio of MaxConnections to many of those.
 	minSilentTime      = 250 * time.Millisecond
 	silentShareDivisor = 4
 	// evictionDivisor is the ratio of MaxConnections to the idle connections that are closed at a time to make room.
 	evictionDivisor = 64
-
-	// TCP does not distinguish a client that has left from one that has only closed its sending side. So after a hang-up,
-	// input that has waited for halfCloseStartGrace is not executed. Any other request starts, and continues for halfCloseGrace.
-	halfCloseStartGrace = 100 * time.Millisecond
-	halfCloseGrace      = 2 * time.Second
 )
 
-// requestClient implements object.Client for one request. Its zero value is never gone.
-type requestClient struct {
-	object.MemoryHolder
-	socket       *eventloop.Connection
-	startedAt    time.Time
-	isBulk       bool
-	isBelowShare atomic.Bool
+// Handler is the protocol above HTTP. Its methods run in the task of a connection.
+type Handler interface {
+	// ServeRequest answers the request that head begins, or else answers with refusal: ErrMalformed, ErrHeadTooLarge or admission.ErrExhausted.
+	// It calls ConsumeHead before it waits, and returns the result of FinishRequest unless the connection must close at once.
+	ServeRequest(c *Connection, head []byte, refusal error) (keepsOpen bool, err error)
+	// RecordRefusedHandshake counts a TLS handshake that got no memory, or has lost it to another.
+	RecordRefusedHandshake()
 }
 
-func (c *requestClient) IsGone() bool {
-	return c.socket != nil && c.socket.IsHungUp() && time.Since(c.startedAt) >= halfCloseGrace
+// Server accepts and keeps the connections of clients.
+type Server struct {
+	handler  Handler
+	memory   *admission.Budget
+	loops    *eventloop.Pool
+	listener atomic.Pointer[eventloop.Listener]
+	options  Options
+	logger   *slog.Logger
+
+	handshakes, heads unfinishedList
+	// handshakeTurn is held by the first handshake that waits for memory.
+	handshakeTurn *sched.Semaphore
+
+	isAccepting, isDraining, isStopping atomic.Bool
+	connectionCount, queuedHandshakeCount atomic.Int64
+	failureLog                          logging.Limiter
 }
 
-// markBulk makes the rest of the request yield to small ones while the loop is busy.
-func (c *requestClient) markBulk() {
-	if c.isBulk = true; c.socket != nil {
-		c.socket.SetClass(eventloop.ClassBulk)
-	}
+// NewServer returns a Server that is ready for Serve. It charges unfinished handshakes and heads to memory.
+func NewServer(handler Handler, memory *admission.Budget, loops *eventloop.Pool, options Options, logger *slog.Logger) *Server {
+	return &Server{handler: handler, memory: memory, loops: loops, options: options, logger: logger, handshakeTurn: sched.NewSemaphore(loops, 1)}
 }
 
-// GetBacklogDelay implements object.QueuedClient.
-func (c *requestClient) GetBacklogDelay() time.Duration {
-	if c.socket == nil {
-		return 0
-	}
-	return c.socket.GetBacklogDelay()
-}
+// CountConnections returns the number of open connections.
+func (s *Server) CountConnections() int64 { return s.connectionCount.Load() }
 
-// RecordBelowShare implements object.QueuedClient.
-func (c *requestClient) RecordBelowShare() { c.isBelowShare.Store(true) }
+// CountUnfinished returns the number of connections that wait for the rest of a handshake or of a head.
+func (s *Server) CountUnfinished() int { return s.handshakes.countEntries() + s.heads.countEntries() }
 
-func (c *requestClient) GetInputDelay() time.Duration {
-	if c.socket == nil {
-		return 0
-	}
-	return c.socket.GetInputDelay()
-}
+// CountQueuedHandshakes returns the number of connections that wait for the memory of their handshake.
+func (s *Server) CountQueuedHandshakes() int64 { return s.queuedHandshakeCount.Load() }
+
+// IsStopping reports whether Shutdown has been called.
+func (s *Server) IsStopping() bool { return s.isStopping.Load() }
 
 // Serve takes over listener, a *net.TCPListener. It accepts connections until Shutdown, and then returns nil. Call it once.
 func (s *Server) Serve(listener net.Listener) error {
@@ -97,7 +103,7 @@ func (s *Server) acceptConnections(listener *eventloop.Listener) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil { // Such as the limit of open files.
-			s.logFailure("accepting an S3 connection failed", "error", err)
+			s.failureLog.Log(s.logger, slog.LevelWarn, s.loops.Now(), "accepting a client connection failed", "error", err)
 			s.loops.Sleep(pollInterval)
 			continue
 		}
@@ -122,10 +128,10 @@ func (s *Server) evictConnections() (closedCount int) {
 	if closedCount = s.loops.CloseSilentClients(minSilentTime, maxCount); closedCount > 0 || s.loops.CountSilentClients() > s.options.MaxConnections/silentShareDivisor {
 		return closedCount
 	}
-	if closedCount = s.closeUnfinishedConnections(minIdleTime, maxCount); closedCount > 0 {
+	if closedCount = s.closeUnfinishedConnections(MinIdleTime, maxCount); closedCount > 0 {
 		return closedCount
 	}
-	return s.loops.CloseIdleClients(minIdleTime, maxCount)
+	return s.loops.CloseIdleClients(MinIdleTime, maxCount)
 }
 
 // Drain makes every later response close its connection, so that clients move to other gateways. New connections are still served.
@@ -140,7 +146,7 @@ func (s *Server) Shutdown(ctx context.Context) (err error) {
 		err = listener.Close()
 	}
 	for ; (s.isAccepting.Load() || s.connectionCount.Load() > 0) && ctx.Err() == nil; time.Sleep(pollInterval) {
-		s.loops.CloseIdleClients(minIdleTime, math.MaxInt)
+		s.loops.CloseIdleClients(MinIdleTime, math.MaxInt)
 	}
 	return errors.Join(err, ctx.Err())
 }

@@ -1,4 +1,4 @@
-package s3
+package http1
 
 import (
 	"container/list"
@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// unfinishedBytes is the memory that a connection holds while it waits for the rest of its TLS handshake or of a head.
-	unfinishedBytes = admission.RequestBytes + readBufferBytes
+	// UnfinishedBytes is the memory that a connection holds while it waits for the rest of its TLS handshake or of a head.
+	UnfinishedBytes = admission.RequestBytes + ReadBufferBytes
 	// maxSkippedCount limits the entries with unread input that one search of an unfinishedList passes over.
 	maxSkippedCount = 16
 	// maxHandshakeGrace is how long a handshake keeps its memory while another waits for it. The other's wait is subtracted, down to minSilentTime.
@@ -36,8 +36,8 @@ type unfinishedEntry struct {
 	element *list.Element
 }
 
-func (c *clientConnection) newUnfinishedEntry(kind admission.Kind) *unfinishedEntry {
-	entry := &unfinishedEntry{socket: c.socket, memory: c.server.service.GetMemoryBudget().NewReservation()}
+func (c *Connection) newUnfinishedEntry(kind admission.Kind) *unfinishedEntry {
+	entry := &unfinishedEntry{socket: c.socket, memory: c.server.memory.NewReservation()}
 	_ = entry.memory.IdentifySender("", kind, kind) // An empty reservation exceeds no share.
 	return entry
 }
@@ -45,7 +45,7 @@ func (c *clientConnection) newUnfinishedEntry(kind admission.Kind) *unfinishedEn
 // addEntry reports whether added got its memory: from the budget, or else from an entry that has waited for minWaitTime.
 // The transfers of added fail with a timeout after timeout, or once it loses its memory in the same way.
 func (l *unfinishedList) addEntry(added *unfinishedEntry, minWaitTime, timeout time.Duration) bool {
-	isReserved := added.memory.ReserveMemory(unfinishedBytes, 0)
+	isReserved := added.memory.ReserveMemory(UnfinishedBytes, 0)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if added.startedAt = time.Now(); !isReserved {
@@ -106,6 +106,8 @@ func (l *unfinishedList) evictOldestLocked(minWaitTime time.Duration) *unfinishe
 // the wait costs less than GetConnectionBytes, and a burst of handshakes need not evict those that are in progress.
 func (s *Server) admitHandshake(entry *unfinishedEntry) bool {
 	arrivedAt := time.Now()
+	s.queuedHandshakeCount.Add(1)
+	defer s.queuedHandshakeCount.Add(-1)
 	if !s.handshakeTurn.Acquire(1, s.options.HeaderTimeout) {
 		return false
 	}
@@ -123,4 +125,10 @@ func (s *Server) admitHandshake(entry *unfinishedEntry) bool {
 func (s *Server) closeUnfinishedConnections(minWaitTime time.Duration, maxCount int) int {
 	closedCount := s.handshakes.closeOldest(minWaitTime, maxCount)
 	return closedCount + s.heads.closeOldest(minWaitTime, maxCount-closedCount)
+}
+
+func (l *unfinishedList) countEntries() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.entries.Len()
 }

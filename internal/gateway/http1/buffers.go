@@ -1,4 +1,4 @@
-package s3
+package http1
 
 import (
 	"bufio"
@@ -8,27 +8,31 @@ import (
 	"tenure/internal/gateway/admission"
 )
 
+// The head and a small body arrive in one read, and leave in one write.
 const (
-	// The head and a small body arrive in one read, and leave in one write.
-	readBufferBytes  = admission.InputBufferBytes
-	writeBufferBytes = 32 << 10
+	ReadBufferBytes  = admission.InputBufferBytes
+	WriteBufferBytes = 32 << 10
 )
 
 // A connection holds a buffer only while it has bytes in it. So consecutive requests of
 // a loop use the same few buffers, which stay in the processor's cache. See journal/http-server.md.
 var (
-	readerPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readBufferBytes) }}
-	writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
+	readerPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, ReadBufferBytes) }}
+	writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, WriteBufferBytes) }}
 )
 
-// connectionInput reads from a client.
-type connectionInput struct {
+// Input reads from a client.
+type Input struct {
 	source io.Reader
 	// reader is nil while no byte is buffered.
 	reader *bufio.Reader
 }
 
-func (c *connectionInput) acquireReader() *bufio.Reader {
+// NewInput returns an Input without a buffer.
+func NewInput(source io.Reader) *Input { return &Input{source: source} }
+
+// AcquireReader returns the buffer of c, and takes one from the pool if c has none.
+func (c *Input) AcquireReader() *bufio.Reader {
 	if c.reader == nil {
 		c.reader = readerPool.Get().(*bufio.Reader)
 		c.reader.Reset(c.source)
@@ -36,7 +40,7 @@ func (c *connectionInput) acquireReader() *bufio.Reader {
 	return c.reader
 }
 
-func (c *connectionInput) releaseIfEmpty() {
+func (c *Input) releaseIfEmpty() {
 	if c.reader != nil && c.reader.Buffered() == 0 {
 		c.reader.Reset(nil)
 		readerPool.Put(c.reader)
@@ -45,7 +49,7 @@ func (c *connectionInput) releaseIfEmpty() {
 }
 
 // Read fills data directly once the buffered bytes are consumed, so it holds no buffer while it waits.
-func (c *connectionInput) Read(data []byte) (int, error) {
+func (c *Input) Read(data []byte) (int, error) {
 	if c.reader == nil {
 		return c.source.Read(data)
 	}

@@ -1,4 +1,4 @@
-package s3
+package http1
 
 import (
 	"crypto/tls"

@@ -1,0 +1,158 @@
+package http1
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+
+	"tenure/internal/gateway/admission"
+	"tenure/internal/platform/eventloop"
+)
+
+// Connection serves the HTTP/1.1 requests of one connection, one at a time. It implements eventloop.ClientHandler.
+// Errors from its deadline calls are ignored, since they recur in the next transfer.
+type Connection struct {
+	net.Conn
+	socket *eventloop.Connection
+	server *Server
+	peer   Peer
+	// isSurplus is set if the connection is beyond MaxConnections.
+	isSurplus bool
+	// wasRefused is set if the latest response was a 503.
+	wasRefused bool
+	// isAbandoned is set if the client has hung up while its input waited.
+	isAbandoned bool
+	// needsHandshake is set until the TLS handshake.
+	needsHandshake bool
+	input          Input
+	body           Body
+	discard        inputDiscard
+}
+
+func (s *Server) newConnection(socket *eventloop.Connection) *Connection {
+	usesTLS := s.options.TLS != nil
+	c := &Connection{Conn: socket, socket: socket, server: s, peer: DescribePeer(socket, usesTLS), needsHandshake: usesTLS}
+	c.isSurplus, c.input.source = s.connectionCount.Add(1) > int64(s.options.MaxConnections), socket
+	if usesTLS {
+		reader := newTLSReader(socket, s.options.TLS)
+		c.Conn, c.input.source = reader.connection, reader
+	}
+	return c
+}
+
+// HandleClose implements eventloop.ClientHandler.
+func (c *Connection) HandleClose() { c.server.connectionCount.Add(-1) }
+
+// ServeInput implements eventloop.ClientHandler.
+func (c *Connection) ServeInput() (keepsOpen bool) {
+	keepsOpen, err := c.serveRequests()
+	if err != nil && !errors.Is(err, io.EOF) {
+		c.server.logger.Debug("client connection failed", "error", err)
+	}
+	if !keepsOpen {
+		_ = c.Close()
+	}
+	return keepsOpen
+}
+
+// serveRequests returns when the connection has no more input, or must close.
+func (c *Connection) serveRequests() (keepsOpen bool, err error) {
+	c.isAbandoned = c.discard.remainingBytes == 0 && c.socket.IsHungUp() && c.socket.GetInputDelay() >= HalfCloseStartGrace
+	// Its client has probably left, so it gets a refusal only if that delays no backlog.
+	if c.isAbandoned && (c.needsHandshake || c.socket.GetBacklogDelay() >= HalfCloseStartGrace) {
+		return false, nil
+	}
+	if c.needsHandshake {
+		if err := c.completeHandshake(); err != nil {
+			return false, err
+		}
+	}
+	for {
+		if c.discard.remainingBytes > 0 {
+			if keepsOpen, err := c.discardInput(); !keepsOpen || c.discard.remainingBytes > 0 {
+				return keepsOpen, err
+			}
+		}
+		if hasInput, err := c.pollInput(); !hasInput {
+			return err == nil, err
+		}
+		head, err := c.receiveHead()
+		if err != nil && !errors.Is(err, ErrMalformed) && !errors.Is(err, ErrHeadTooLarge) && !errors.Is(err, admission.ErrExhausted) {
+			// No response follows a timeout. The connection may be idle in a client's pool, which could take it for that of its next request.
+			return false, err
+		} else if head == nil && err == nil {
+			continue
+		}
+		if keepsOpen, err := c.server.handler.ServeRequest(c, head, err); !keepsOpen || err != nil {
+			return false, err
+		}
+		c.input.releaseIfEmpty()
+		c.socket.ResetInputDelay()
+	}
+}
+
+func (c *Connection) completeHandshake() (err error) {
+	s, entry, isRefused := c.server, c.newUnfinishedEntry(admission.KindHandshake), true
+	if c.needsHandshake, err = false, admission.ErrExhausted; s.admitHandshake(entry) {
+		err = c.Conn.(*tls.Conn).Handshake()
+		isRefused = s.handshakes.removeEntry(entry) && err != nil
+	}
+	if isRefused {
+		s.handler.RecordRefusedHandshake()
+	}
+	return err
+}
+
+// pollInput reads without waiting, and reports whether c.input has buffered bytes.
+func (c *Connection) pollInput() (bool, error) {
+	if c.input.reader == nil && !c.peer.UsesTLS && !c.socket.MayHaveInput() {
+		return false, nil
+	}
+	c.socket.SetPolling(true)
+	_, err := c.input.AcquireReader().Peek(1)
+	if c.socket.SetPolling(false); err == nil {
+		return true, nil
+	}
+	if c.input.releaseIfEmpty(); errors.Is(err, eventloop.ErrNoInput) {
+		return false, nil
+	}
+	return false, err
+}
+
+func (c *Connection) receiveHead() ([]byte, error) {
+	var entry *unfinishedEntry
+	head, err := PeekHead(c.input.reader, func() error {
+		if entry != nil {
+			return nil
+		}
+		// This wait holds the read buffer, so it cannot queue for its memory as a handshake does.
+		if entry = c.newUnfinishedEntry(admission.KindHead); !c.server.heads.addEntry(entry, 0, c.server.options.HeaderTimeout) {
+			entry = nil
+			return admission.ErrExhausted
+		}
+		if !c.wasRefused { // The class of the previous request must not delay the end of this wait, whose memory another may have taken.
+			c.socket.SetClass(eventloop.ClassRegular)
+		}
+		return nil
+	})
+	if entry != nil && c.server.heads.removeEntry(entry) && err != nil {
+		return nil, admission.ErrExhausted
+	}
+	return head, err
+}
+
+// Peer describes the client's end of a connection.
+type Peer struct {
+	Address string
+	// IsLocal is set if the client runs on the gateway's machine.
+	IsLocal, UsesTLS bool
+}
+
+// DescribePeer returns the client of connection.
+func DescribePeer(connection net.Conn, usesTLS bool) Peer {
+	local, _ := connection.LocalAddr().(*net.TCPAddr)
+	remote, _ := connection.RemoteAddr().(*net.TCPAddr)
+	isLocal := local != nil && remote != nil && (remote.IP.IsLoopback() || remote.IP.Equal(local.IP))
+	return Peer{Address: remote.String(), IsLocal: isLocal, UsesTLS: usesTLS}
+}
