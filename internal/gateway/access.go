@@ -55,9 +55,9 @@ func (g *Gateway) findPermission(isPermitted func(*clustermap.Map) bool) (cluste
 	return latest.Version, nil
 }
 
-// waitForFreshMap repeats refreshMap for holdTimeout, unless the gateway has never had a map.
+// waitForFreshMap repeats refreshMap for requestTimeout, unless the gateway has never had a map.
 func (g *Gateway) waitForFreshMap() (latest *clustermap.Map, err error) {
-	runtime, deadline := g.endpoint.Runtime, g.getHoldDeadline()
+	runtime, deadline := g.endpoint.Runtime, g.getRequestDeadline()
 	for attemptTime := time.Duration(0); err == nil || runtime.Now() < deadline; {
 		// An attempt that fails as slowly as the previous one would end after the deadline.
 		if startedAt := runtime.Now(); err == nil || startedAt+attemptTime <= deadline || g.watcher.IsRecent() {

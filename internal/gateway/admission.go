@@ -28,9 +28,9 @@ const initialListingsWindow = 4 * 1000 / listEntriesPerCost
 // computeBodyCost covers a body that is no transfer. A transfer's steps have permits of their own.
 func computeBodyCost(size int64) int { return 1 + int(min(size, pacedBytes)/bodyBytesPerCost) }
 
-// entrance is where a gateway admits or refuses requests. Each destination that can
+// admissionController is where a gateway admits or refuses requests. Each destination that can
 // saturate or stall by itself has its own flow.Gate, so that it delays no request for another.
-type entrance struct {
+type admissionController struct {
 	runtime sched.Runtime
 	watcher clustermap.Watcher
 	shedder *flow.Shedder
@@ -57,9 +57,9 @@ type ownerGates struct {
 
 // shardDestinations implements the flow.Destination of a shard's reads and of its writes.
 type shardDestinations struct {
-	entrance *entrance
-	shard    clustermap.ShardID
-	latest   atomic.Pointer[ownerGates]
+	admission *admissionController
+	shard     clustermap.ShardID
+	latest    atomic.Pointer[ownerGates]
 }
 
 type (
@@ -101,43 +101,43 @@ func (o *ownerGates) isStorageTheBottleneck(now time.Duration) bool {
 	return isStoring && 2*time.Duration(o.storingLatency.Load()) > o.shared.GetLatency()
 }
 
-func newEntrance(runtime sched.Runtime, watcher clustermap.Watcher) *entrance {
-	return &entrance{
+func newAdmissionController(runtime sched.Runtime, watcher clustermap.Watcher) *admissionController {
+	return &admissionController{
 		runtime: runtime, watcher: watcher, shedder: flow.NewShedder(runtime), owners: map[clustermap.IncarnationID]*ownerGates{},
 		listings: flow.NewGateWithWindow(runtime, initialListingsWindow), uploads: flow.NewGate(runtime), downloads: flow.NewGate(runtime),
 		refusals: refusalLog{totals: map[Role]*atomic.Uint64{RoleGateway: {}, RoleStorage: {}, RoleMetadata: {}}},
 	}
 }
 
-func (e *entrance) findShard(bucket clustermap.BucketID, key string) *shardDestinations {
-	current := e.watcher.GetMap()
-	if e.shards.Load() == nil {
+func (a *admissionController) findShard(bucket clustermap.BucketID, key string) *shardDestinations {
+	current := a.watcher.GetMap()
+	if a.shards.Load() == nil {
 		shards := make([]shardDestinations, len(current.Shards))
 		for shard := range shards {
-			shards[shard].entrance, shards[shard].shard = e, clustermap.ShardID(shard)
+			shards[shard].admission, shards[shard].shard = a, clustermap.ShardID(shard)
 		}
-		e.shards.CompareAndSwap(nil, &shards)
+		a.shards.CompareAndSwap(nil, &shards)
 	}
-	return &(*e.shards.Load())[current.GetShardID(bucket, key)]
+	return &(*a.shards.Load())[current.GetShardID(bucket, key)]
 }
 
 func (d *shardDestinations) findOwner() *ownerGates {
-	e := d.entrance
-	current := e.watcher.GetMap()
+	a := d.admission
+	current := a.watcher.GetMap()
 	incarnation := current.Shards[d.shard].Owner
 	if latest := d.latest.Load(); latest != nil && latest.incarnation == incarnation {
 		return latest
 	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	gates := e.owners[incarnation]
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	gates := a.owners[incarnation]
 	if gates == nil {
-		maps.DeleteFunc(e.owners, func(id clustermap.IncarnationID, _ *ownerGates) bool { return current.FindMember(id) == nil })
-		gates = &ownerGates{incarnation: incarnation, shared: flow.NewGate(e.runtime), spare: flow.NewGate(e.runtime)}
+		maps.DeleteFunc(a.owners, func(id clustermap.IncarnationID, _ *ownerGates) bool { return current.FindMember(id) == nil })
+		gates = &ownerGates{incarnation: incarnation, shared: flow.NewGate(a.runtime), spare: flow.NewGate(a.runtime)}
 		if member := current.FindMember(incarnation); member != nil {
 			gates.name = member.Name
 		}
-		e.owners[incarnation] = gates
+		a.owners[incarnation] = gates
 	}
 	d.latest.Store(gates)
 	return gates
@@ -154,7 +154,7 @@ func (g *Gateway) admitRequest(permit *flow.Permit, client object.Client, cpuCos
 	if isQueued {
 		permit.BacklogDelay = queued.GetBacklogDelay()
 	}
-	err := g.entrance.shedder.Admit(permit, cpuCost, inputDelay, holdTimeout)
+	err := g.admission.shedder.Admit(permit, cpuCost, inputDelay, requestTimeout)
 	if isQueued && permit.IsBelowShare() {
 		queued.RecordBelowShare()
 	}
@@ -163,11 +163,11 @@ func (g *Gateway) admitRequest(permit *flow.Permit, client object.Client, cpuCos
 
 // continueRequest returns nil once permit is held for a further step of an admitted request.
 func (g *Gateway) continueRequest(permit *flow.Permit, client object.Client) error {
-	return g.convertAdmissionError(permit.Continue(holdTimeout), permit, client)
+	return g.convertAdmissionError(permit.Continue(requestTimeout), permit, client)
 }
 
-func (g *Gateway) getHoldDeadline() time.Duration {
-	return g.endpoint.Runtime.Now() + holdTimeout
+func (g *Gateway) getRequestDeadline() time.Duration {
+	return g.endpoint.Runtime.Now() + requestTimeout
 }
 
 // convertAdmissionError releases permit unless it returns nil. err is the result of waiting for it.

@@ -28,7 +28,7 @@ func (g *Gateway) CreateBucket(caller object.Caller, name string) error {
 	}
 	write.Object.Creator.ID = g.deriveRequestID(&object.Write{Caller: caller, Name: object.Name{Bucket: name}}, requestScope{operation: object.NameCreateBucket})
 	request := &metadatarpc.Request{Bucket: clustermap.NoBucket, Key: name, Write: write}
-	reply, err := g.router.Call(latest.GetShardID(request.Bucket, name), request, g.getHoldDeadline())
+	reply, err := g.router.Call(latest.GetShardID(request.Bucket, name), request, g.getRequestDeadline())
 	if err != nil {
 		return err
 	}

@@ -35,9 +35,9 @@ type pendingWrite struct {
 	// discardCause is set if the body was not stored. See omitBody.
 	discardCause error
 	permit       flow.Permit
-	// admissionWait is the part of holdTimeout that the wait for the permit has used.
+	// admissionWait is the part of requestTimeout that the wait for the permit has used.
 	admissionWait time.Duration
-	// storageWait is the part of holdTimeout that storing a small body has used.
+	// storageWait is the part of requestTimeout that storing a small body has used.
 	storageWait time.Duration
 	// mayBeRetry is set if the request's ID comes from its client.
 	mayBeRetry bool
@@ -58,7 +58,7 @@ func (write *pendingWrite) isRefused() bool {
 
 // getDeadline returns the deadline of a wait that begins at now.
 func (write *pendingWrite) getDeadline(now time.Duration) time.Duration {
-	return now + holdTimeout - write.admissionWait - write.storageWait
+	return now + requestTimeout - write.admissionWait - write.storageWait
 }
 
 // ensureDetails returns write.Details, which it allocates if they are nil.
@@ -115,7 +115,7 @@ func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operatio
 
 func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int64) error {
 	write.request.Permit, write.permit = &write.permit, flow.Permit{
-		Destination: (*writeDestination)(g.entrance.findShard(write.request.Bucket, write.name.Key)),
+		Destination: (*writeDestination)(g.admission.findShard(write.request.Bucket, write.name.Key)),
 		Tenant:      flow.Tenant{AccessKey: write.AccessKeyID, Bucket: write.name.Bucket}, Cost: computeBodyCost(bodyBytes) + len(write.deletedBuckets),
 	}
 	if write.isRefused() { // Otherwise a sender could take a share for each name that it invents.
@@ -281,7 +281,7 @@ func (g *Gateway) findEarlierOutcome(write *pendingWrite, deadline time.Duration
 
 // movePieces uploads the body again from its first copy, since the client's stream is consumed (R19).
 func (g *Gateway) movePieces(write *pendingWrite, ownerVersion clustermap.Version) error {
-	g.watcher.WaitForVersion(ownerVersion, holdTimeout)
+	g.watcher.WaitForVersion(ownerVersion, requestTimeout)
 	memory, err := g.reserveReaders(write, 1, write.Object.Size)
 	if err != nil {
 		return err

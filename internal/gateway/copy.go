@@ -118,7 +118,7 @@ func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySou
 	var limiter flow.TransferLimiter
 	if length > pacedBytes && g.data.IsReachable(version.Pieces) {
 		write.permit.Suspend()
-		limiter = g.newWriteTransfer(g.entrance.downloads, write)
+		limiter = g.newWriteTransfer(g.admission.downloads, write)
 	}
 	reader, err := g.openVersion(source.Name, version, source.Offset, length, limiter)
 	if err != nil {

@@ -19,9 +19,9 @@ import (
 
 const bucketRetryDelay = 20 * time.Millisecond
 
-// holdTimeout is how long a request is held and re-routed while its key is
+// requestTimeout is how long a request is held and re-routed while its key is
 // unavailable. It exceeds the 10 s of P5, and is below clients' 30 s timeouts.
-const holdTimeout = 12 * time.Second
+const requestTimeout = 12 * time.Second
 
 // Options tunes a Gateway.
 type Options struct {
@@ -89,14 +89,14 @@ type Statistics struct {
 
 // Gateway implements api.Store. No answer depends on state that outlives a request.
 type Gateway struct {
-	buckets  BucketAdministrator
-	endpoint rpc.Endpoint
-	watcher  clustermap.Watcher
-	data     DataStore
-	router   *metadataclient.Router
-	options  Options
-	entrance *entrance
-	lookups  [sched.MaxLoopCount]lookupTable
+	buckets   BucketAdministrator
+	endpoint  rpc.Endpoint
+	watcher   clustermap.Watcher
+	data      DataStore
+	router    *metadataclient.Router
+	options   Options
+	admission *admissionController
+	lookups   [sched.MaxLoopCount]lookupTable
 
 	contention    contentionTable
 	replaceMemory *sched.Semaphore
@@ -114,7 +114,7 @@ func New(dependencies Dependencies, options Options) *Gateway {
 		buckets: dependencies.Buckets, endpoint: dependencies.Endpoint, watcher: dependencies.Watcher,
 		data: dependencies.Data, router: metadataclient.NewRouter(dependencies.Endpoint, dependencies.Watcher), options: options,
 		contention: contentionTable{runtime: runtime, options: &options}, replaceMemory: sched.NewSemaphore(runtime, options.MaxReplaceBytes),
-		entrance: newEntrance(runtime, dependencies.Watcher), readerID: metadatarpc.ReaderID(1 + runtime.Random()%metadatarpc.MaxReaderID),
+		admission: newAdmissionController(runtime, dependencies.Watcher), readerID: metadatarpc.ReaderID(1 + runtime.Random()%metadatarpc.MaxReaderID),
 	}
 }
 
@@ -183,7 +183,7 @@ func (g *Gateway) resolveBucket(name string) (*clustermap.Bucket, error) {
 
 // runInBucket calls attempt until the owners accept the bucket ID that it is given.
 func (g *Gateway) runInBucket(name string, attempt func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error)) error {
-	deadline := g.getHoldDeadline()
+	deadline := g.getRequestDeadline()
 	for {
 		bucket, err := g.resolveBucket(name)
 		if err != nil {
@@ -213,7 +213,7 @@ func (g *Gateway) callOwner(name object.Name, request *metadatarpc.Request) (rep
 	err = g.runInBucket(name.Bucket, func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error) {
 		request.Bucket, request.Key = bucket, name.Key
 		if permit := request.Permit; permit != nil {
-			permit.Destination = (*readDestination)(g.entrance.findShard(bucket, name.Key))
+			permit.Destination = (*readDestination)(g.admission.findShard(bucket, name.Key))
 			if err := g.admitRequest(permit, request.Client, permit.Cost); err != nil {
 				return false, err
 			}

@@ -15,7 +15,7 @@ const (
 	// shortPageTimeout applies once the page has an entry. It is below the read timeout of the AWS SDK for C++, which is 3 s.
 	shortPageTimeout = time.Second
 	// emptyPageTimeout applies before that, since clients such as pyarrow take an empty page for an absent prefix.
-	emptyPageTimeout = holdTimeout
+	emptyPageTimeout = requestTimeout
 )
 
 // skipRoundCost is the least cost of a round that follows deleted or expired keys, which is that of a full page at any limit.
@@ -24,7 +24,8 @@ const skipRoundCost = 1000 / listEntriesPerCost
 // ListEntries merges one page from all owners. It includes every write that was acknowledged before it began.
 func (g *Gateway) ListEntries(input *object.ListInput) (page object.ListPage, err error) {
 	err = g.runInBucket(input.Bucket, func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error) {
-		permit := &flow.Permit{Destination: g.entrance.listings, Tenant: flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket}, Cost: 1 + input.Limit/listEntriesPerCost}
+		permit := &flow.Permit{Destination: g.admission.listings, Tenant: flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket},
+			Cost: 1 + input.Limit/listEntriesPerCost}
 		if err := g.admitRequest(permit, input.Client, permit.Cost); err != nil {
 			return false, err
 		}
@@ -76,6 +77,6 @@ func (g *Gateway) collectPage(
 		if err := g.continueRequest(permit, input.Client); err != nil {
 			return object.ListPage{}, false, err
 		}
-		deadline = g.getHoldDeadline()
+		deadline = g.getRequestDeadline()
 	}
 }

@@ -50,7 +50,7 @@ func (g *Gateway) reserveReaders(write *pendingWrite, bodyCount, size int64) (me
 	if reservation, isReserved := tryReservation(write.request.Client, byteCount, 0); isReserved {
 		return reservation, nil
 	}
-	return g.waitForMemory(write.request.Client, &write.permit, byteCount, holdTimeout)
+	return g.waitForMemory(write.request.Client, &write.permit, byteCount, requestTimeout)
 }
 
 // reservePage reserves the memory of a listing that holds permit. During a handoff the listings before it keep theirs, so it waits as long as they do.

@@ -89,12 +89,12 @@ func (g *Gateway) DownloadObject(input object.LookupInput, version *object.Objec
 	case !g.data.IsReachable(version.Pieces):
 		// A read that waits for an unreachable volume takes no permit: it would keep it from the reads of the other volumes.
 	case length > pacedBytes:
-		limiter := g.newTransfer(g.entrance.downloads, tenant, input.Client)
+		limiter := g.newTransfer(g.admission.downloads, tenant, input.Client)
 		limiter.isPart = length < version.Size
 		return g.openVersion(input.Name, version, offset, length, limiter)
 	default:
-		permit := &flow.Permit{Destination: g.entrance.downloads, Tenant: tenant, Cost: computeBodyCost(length)}
-		if err := g.convertAdmissionError(g.entrance.shedder.Admit(permit, 0, 0, holdTimeout), permit, input.Client); err != nil {
+		permit := &flow.Permit{Destination: g.admission.downloads, Tenant: tenant, Cost: computeBodyCost(length)}
+		if err := g.convertAdmissionError(g.admission.shedder.Admit(permit, 0, 0, requestTimeout), permit, input.Client); err != nil {
 			return nil, err
 		}
 		defer permit.Release()

@@ -42,14 +42,14 @@ type refusalLog struct {
 }
 
 func (g *Gateway) recordRefusal(tenant flow.Tenant, bottleneck Bottleneck) {
-	l := &g.entrance.refusals
+	l := &g.admission.refusals
 	l.totals[bottleneck.Role].Add(1)
 	l.recent.AddEvent(RefusalKey{bottleneck, tenant.AccessKey, tenant.Bucket}, g.endpoint.Runtime.Now())
 }
 
 // getRefusals returns the counts since the start, and the recent rates in descending order.
 func (g *Gateway) getRefusals() (totals map[Role]uint64, recent []RefusalRate) {
-	l, totals := &g.entrance.refusals, map[Role]uint64{}
+	l, totals := &g.admission.refusals, map[Role]uint64{}
 	for role, count := range l.totals {
 		totals[role] = count.Load()
 	}
@@ -68,7 +68,7 @@ func (g *Gateway) findBottleneck(destination flow.Destination) Bottleneck {
 			return Bottleneck{Role: RoleMetadata, Owner: gates.name}
 		}
 	}
-	if destination == g.entrance.listings {
+	if destination == g.admission.listings {
 		return Bottleneck{Role: RoleMetadata}
 	}
 	return Bottleneck{Role: RoleStorage}

@@ -15,7 +15,7 @@ type Stall struct {
 
 // SampleStall returns the longest stall that is in progress, or that a request to an owner has had since the previous call.
 func (g *Gateway) SampleStall() Stall {
-	e, longest := g.entrance, Stall{RoleMetadata, g.router.TakeLongestWait()}
+	e, longest := g.admission, Stall{RoleMetadata, g.router.TakeLongestWait()}
 	sampleGate := func(gate *flow.Gate, role Role) {
 		if duration := gate.GetStallDuration(); duration > longest.Duration {
 			longest = Stall{role, duration}

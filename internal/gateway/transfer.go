@@ -51,10 +51,10 @@ func (t *transfer) StartStep(byteCount int) (*flow.Permit, error) {
 	if t.hasBegun {
 		acquirePermit = permit.Continue
 	}
-	err := acquirePermit(holdTimeout)
+	err := acquirePermit(requestTimeout)
 	// A download that has begun fails at its next write if its client has left.
 	var client object.Client
-	if permit.GetWaitTime() >= minHeldWait && (!t.hasBegun || t.gate == t.gateway.entrance.uploads) {
+	if permit.GetWaitTime() >= minHeldWait && (!t.hasBegun || t.gate == t.gateway.admission.uploads) {
 		client = t.client
 	}
 	if err := t.gateway.convertAdmissionError(err, permit, client); err != nil {

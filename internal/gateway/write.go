@@ -130,7 +130,7 @@ func (g *Gateway) writePieces(write *pendingWrite, body io.Reader, size int64) (
 	}
 	write.permit.Suspend()
 	write.admissionWait = 0 // The transfer has made progress since.
-	pieces, err := g.data.Write(uploadReader{body, g.newWriteTransfer(g.entrance.uploads, write)}, size, g.selectVolumeClass(write))
+	pieces, err := g.data.Write(uploadReader{body, g.newWriteTransfer(g.admission.uploads, write)}, size, g.selectVolumeClass(write))
 	if errors.Is(err, flow.ErrRefused) {
 		g.recordRefusal(write.permit.Tenant, Bottleneck{Role: RoleStorage})
 		return nil, object.ErrOverloaded

@@ -78,7 +78,7 @@ func (c *Connection) serveRequests() (keepsOpen bool, err error) {
 			return err == nil, err
 		}
 		head, err := c.receiveHead()
-		if err != nil && !errors.Is(err, ErrMalformed) && !errors.Is(err, ErrHeadTooLarge) && !errors.Is(err, admission.ErrExhausted) {
+		if err != nil && !isRefusal(err) {
 			// No response follows a timeout. The connection may be idle in a client's pool, which could take it for that of its next request.
 			return false, err
 		} else if head == nil && err == nil {
@@ -90,6 +90,11 @@ func (c *Connection) serveRequests() (keepsOpen bool, err error) {
 		c.input.releaseIfEmpty()
 		c.socket.ResetInputDelay()
 	}
+}
+
+// isRefusal reports whether an error of receiveHead gets a response.
+func isRefusal(err error) bool {
+	return errors.Is(err, ErrMalformed) || errors.Is(err, ErrHeadTooLarge) || errors.Is(err, admission.ErrExhausted)
 }
 
 func (c *Connection) completeHandshake() (err error) {

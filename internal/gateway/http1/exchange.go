@@ -59,7 +59,7 @@ func (c *Connection) ClassifyResponse(status int, client *Client) {
 	if c.wasRefused = status == http.StatusServiceUnavailable; c.wasRefused {
 		c.socket.SetClass(eventloop.ClassRefused)
 	} else if client.isBelowShare.Load() && !client.isBulk {
-		c.socket.SetClass(eventloop.ClassLight)
+		c.socket.SetClass(eventloop.ClassBelowShare)
 	}
 }
 

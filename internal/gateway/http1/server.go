@@ -52,9 +52,9 @@ type Server struct {
 	// handshakeTurn is held by the first handshake that waits for memory.
 	handshakeTurn *sched.Semaphore
 
-	isAccepting, isDraining, isStopping atomic.Bool
+	isAccepting, isDraining, isStopping   atomic.Bool
 	connectionCount, queuedHandshakeCount atomic.Int64
-	failureLog                          logging.Limiter
+	failureLog                            logging.Limiter
 }
 
 // NewServer returns a Server that is ready for Serve. It charges unfinished handshakes and heads to memory.

@@ -41,7 +41,8 @@ func TestMalformedHTTP(t *testing.T) {
 	const start = "GET / HTTP/1.1\r\nHost: a\r\n"
 	f.openConnection().sendText("not HTTP\r\n\r\n").readReply().requireStatus(t, 400, "BadRequest")
 	f.openConnection().sendText(start+strings.Repeat("a: b\r\n", 300)+"\r\n").readReply().requireStatus(t, 400, "RequestHeaderSectionTooLarge")
-	f.openConnection().sendText((start + "a: " + strings.Repeat("b", http1.MaxHeadBytes))[:http1.MaxHeadBytes]).readReply().requireStatus(t, 400, "RequestHeaderSectionTooLarge")
+	f.openConnection().sendText((start + "a: " + strings.Repeat("b", http1.MaxHeadBytes))[:http1.MaxHeadBytes]).readReply().requireStatus(t, 400,
+		"RequestHeaderSectionTooLarge")
 	f.openConnection().sendText("GET /bucket/%zz HTTP/1.1\r\nHost: a\r\n\r\n").readReply().requireStatus(t, 400, "InvalidURI")
 }
 

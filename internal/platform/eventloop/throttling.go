@@ -9,10 +9,11 @@ import (
 type ClientClass uint8
 
 const (
-	// ClassRegular clients go before the classes after ClassLight.
+	// ClassRegular clients go before the classes after ClassBelowShare.
 	ClassRegular ClientClass = iota
-	// ClassLight is for a client whose latest request was below its sender's share of a busy process. These go first, so no burst or flood of others delays them.
-	ClassLight
+	// ClassBelowShare is for a client whose latest request was below its sender's share of a busy process.
+	// These go first, so no burst or flood of others delays them.
+	ClassBelowShare
 	// ClassBulk is for a request with long steps, such as a listing or a large body. These get one step in each turn, and the time that is left.
 	ClassBulk
 	// ClassRefused is for a client whose latest request was refused. These get refusedShare of the time, so their
@@ -53,9 +54,9 @@ func (l *Loop) runClientInput() {
 	regular, bulk, refused := &l.clientInput[ClassRegular], &l.clientInput[ClassBulk], &l.clientInput[ClassRefused]
 	now := l.pool.Now()
 	endTime := now + maxClientInputTime
-	light := &l.clientInput[ClassLight]
-	for light.first != nil && now < endTime {
-		now = l.runClient(light.first, now)
+	belowShare := &l.clientInput[ClassBelowShare]
+	for belowShare.first != nil && now < endTime {
+		now = l.runClient(belowShare.first, now)
 	}
 	for isFirst := true; regular.first != nil && (isFirst || now < endTime); isFirst = false {
 		now = l.runClient(regular.first, now)
@@ -64,7 +65,7 @@ func (l *Loop) runClientInput() {
 		now = l.runClient(bulk.first, now)
 	}
 	opened := &l.clientInput[classNew]
-	if refused.first == nil && opened.first == nil || light.first != nil {
+	if refused.first == nil && opened.first == nil || belowShare.first != nil {
 		return
 	}
 	l.refusedCredit, l.creditedAt = min(l.refusedCredit+time.Duration(refusedShare*float64(now-l.creditedAt)), maxRefusedCredit), now

@@ -84,11 +84,12 @@ func serveBacklog(t *testing.T, classes []ClientClass) []ClientClass {
 // The light clients send last, and behind a backlog.
 func TestRefusedInputNeverOvertakesLightInput(t *testing.T) {
 	const lightCount, backlogCount = 3, 6
-	classes := slices.Concat([]ClientClass{ClassRefused}, slices.Repeat([]ClientClass{ClassRegular}, backlogCount), slices.Repeat([]ClientClass{ClassLight}, lightCount))
+	classes := slices.Concat([]ClientClass{ClassRefused}, slices.Repeat([]ClientClass{ClassRegular}, backlogCount),
+		slices.Repeat([]ClientClass{ClassBelowShare}, lightCount))
 	order := serveBacklog(t, classes)
 	// Each turn also serves one regular client, so that none starves.
-	require.NotContains(t, order[2*lightCount:], ClassLight, "order=%v", order)
-	require.NotContains(t, order[slices.Index(order, ClassRefused):], ClassLight, "order=%v", order)
+	require.NotContains(t, order[2*lightCount:], ClassBelowShare, "order=%v", order)
+	require.NotContains(t, order[slices.Index(order, ClassRefused):], ClassBelowShare, "order=%v", order)
 }
 
 // A regular client's sender is not known to be light, as with a connection's first request in an overload.

@@ -77,15 +77,15 @@ func (p *Permit) Resume(deadline time.Duration) error {
 }
 
 // Release ends the work, whose duration adjusts the Gate. It does nothing unless the permit is held.
-func (p *Permit) Release() { p.exit(exitCompleted) }
+func (p *Permit) Release() { p.leaveGate(exitCompleted) }
 
 // Suspend frees the permit during a wait that says nothing about the destination's capacity, such as a handoff.
-func (p *Permit) Suspend() { p.exit(exitSuspended) }
+func (p *Permit) Suspend() { p.leaveGate(exitSuspended) }
 
 // ReportOverload suspends the permit, and lowers the limit of its Gate.
-func (p *Permit) ReportOverload() { p.exit(exitOverloaded) }
+func (p *Permit) ReportOverload() { p.leaveGate(exitOverloaded) }
 
-func (p *Permit) exit(kind exitKind) {
+func (p *Permit) leaveGate(kind exitKind) {
 	if p != nil && p.gate != nil {
 		p.gate.release(p, kind)
 	}
