@@ -41,6 +41,8 @@ type testCluster struct {
 	// client runs in the process named "client".
 	client        *client.Client
 	clientProcess *simulator.Process
+	// recovery, if set, is that of the servers that start later.
+	recovery *replication.Recovery
 	// listWitnessed, if set, is that of the servers that start later.
 	listWitnessed func(backend.Backend, []string) ([]backendrpc.Observation, error)
 }
@@ -110,7 +112,7 @@ func (c *testCluster) startProcess(node *testServer, topology backend.Topology, 
 	node.Process, node.exitErr = c.StartPeer(description.GetPeer()), nil
 	process := node.Process
 	node.server, err = replication.Start(c.t.Context(), replication.Dependencies{
-		Endpoint: node.GetEndpoint(), Topology: topology, Name: description.Name, Store: node.disk.Open(process, syncDuration),
+		Endpoint: node.GetEndpoint(), Topology: topology, Name: description.Name, Store: node.disk.Open(process, syncDuration), Recovery: c.recovery,
 		ListWitnessed: c.listWitnessed, Logger: slog.New(slog.DiscardHandler), Exit: func(reason error) {
 			node.exitErr = reason
 			c.Schedule(0, process.Crash)

@@ -17,8 +17,8 @@ import (
 func TestDiskOfAnAbandonedHistoryIsNeverMerged(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
-		restartCount            int
-		acceptsLoss, isExcluded bool
+		restartCount             int
+		hasLossCount, isExcluded bool
 	}{{1, false, false}, {1, false, true}, {3, false, false}, {0, true, false}, {0, true, true}, {3, true, false}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
@@ -34,7 +34,7 @@ func TestDiskOfAnAbandonedHistoryIsNeverMerged(t *testing.T) {
 				require.NoError(t, c.client.Put(logPartition, "key", []byte("other value")))
 				require.NoError(t, c.client.Delete(logPartition, "old"))
 				c.Sleep(time.Second)
-				observations, abandonedDisk := c.client.ListObservations(), c.servers[2].disk
+				abandonedDisk := c.servers[2].disk
 				if test.isExcluded {
 					c.crashServer(2)
 					delete(backup, 2)
@@ -43,13 +43,14 @@ func TestDiskOfAnAbandonedHistoryIsNeverMerged(t *testing.T) {
 				if c.Sleep(time.Second); test.isExcluded {
 					require.NoError(t, c.callExclude(0, 2))
 					require.NoError(t, c.callExclude(1, 2))
+					c.waitForExclusion(2)
 				}
 				c.waitForCatchUp(time.Second)
-				if c.client, _ = c.startClient("successor", client.GetDefaultOptions()); test.acceptsLoss {
-					c.client.AdoptObservations(observations)
-					_, err := c.client.AcceptLoss()
-					require.NoError(t, err)
+				for index := 0; index < len(backup) && test.hasLossCount; index++ {
+					c.storeLossCount(index, backendrpc.ReplicaSet{0, 1, 2}, 1)
+					c.waitForCatchUp(time.Second)
 				}
+				c.client, _ = c.startClient("successor", client.GetDefaultOptions())
 				putKeys(t, c.client, logPartition, "key")
 				c.Sleep(time.Second)
 				checkAbandonedDiskWaits(c, abandonedDisk)
@@ -137,14 +138,7 @@ func TestDiskWithoutLineageIsRefusedOnlyIfItIsAbandoned(t *testing.T) {
 	}
 }
 
-// raiseLossCount reaches only the server at index, as a metadata server's --accept-loss may.
-func (c *testCluster) raiseLossCount(index int, lossCount uint64) {
-	request := &backendrpc.AcceptLossRequest{Set: backendrpc.ReplicaSet{0, 1, 2}, LossCount: lossCount}
-	_, err := backendrpc.AcceptLoss.Call(c.clientProcess.GetEndpoint(), c.servers[index].GetPeer(), time.Second, request)
-	require.NoError(c.t, err)
-}
-
-// One server at a time is down, or refills, while a loss is accepted. It has no write that its peers lack.
+// One server at a time is down, or refills, while format 6 accepts a loss. It has no write that its peers lack.
 func TestAcceptedLossRefusesNoDiskOfTheSameHistory(t *testing.T) {
 	t.Parallel()
 	runOnBothModels(t, 4, func(t *testing.T, c *testCluster) {
@@ -161,7 +155,14 @@ func TestAcceptedLossRefusesNoDiskOfTheSameHistory(t *testing.T) {
 			} else {
 				c.crashServer(index)
 			}
-			c.raiseLossCount(peerIndex, lossCount+1)
+			isExcluded := c.servers[index].IsCrashed() && c.GetRandom().IntN(2) == 0
+			if isExcluded {
+				c.waitForExclusion(index)
+			}
+			if c.storeLossCount(peerIndex, backendrpc.ReplicaSet{0, 1, 2}, lossCount+1); c.servers[index].IsCrashed() && !isExcluded {
+				c.startServer(index) // The restart of its peer needs it.
+			}
+			c.Sleep(time.Second)
 			putKeys(t, c.client, logPartition, fmt.Sprint("after/", lossCount))
 			if c.servers[index].IsCrashed() && c.GetRandom().IntN(2) == 0 {
 				c.waitForExclusion(index)

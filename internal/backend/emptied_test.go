@@ -91,18 +91,19 @@ func TestReplicaSetWithTwoOldDisksAnswersNothing(t *testing.T) {
 	})
 }
 
-func TestAcceptLossNeedsOneDiskOfEachReplicaSet(t *testing.T) {
+func TestMergeNeedsOneDiskOfEachReplicaSet(t *testing.T) {
 	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
 		replicas := c.findLogReplicas()
 		putKeys(t, c.client, logPartition, "key")
 		c.Sleep(time.Second)
-		c.options.AcceptsLoss = true
 		c.restartWithEmptyDisks(replicas[:2])
+		c.mergeDisks()
 		c.waitForCatchUp(3 * time.Second)
 		c.client, _ = c.startClient("reader", client.GetDefaultOptions())
 		requireValue(t, c.client, logPartition, "key", "key")
 		c.restartWithEmptyDisks(replicas[:])
+		c.mergeDisks()
 		c.client, _ = c.startClient("second reader", client.GetDefaultOptions())
 		c.requireNoQuorum()
 	})

@@ -48,8 +48,7 @@ func TestRollbackOfASetThatWasCreatedAgainWithALowerLossCountIsRefused(t *testin
 			}
 			c.setDrained(true, set[:]...)
 			for _, index := range set {
-				_, err := backendrpc.AcceptLoss.Call(c.clientProcess.GetEndpoint(), c.servers[index].GetPeer(), time.Second, &backendrpc.AcceptLossRequest{Set: set, LossCount: 1})
-				require.NoError(t, err)
+				c.storeLossCount(index, set, 1)
 			}
 			snapshots := c.cloneDisks(set[:]...)
 			c.restartWithEmptyDisks(set[:])
@@ -144,7 +143,7 @@ func TestSnapshotsOfAMoveTargetFromBeforeItsImportAnswerNothing(t *testing.T) {
 	})
 }
 
-// requireMissedImport mounts snapshots of servers 3 to 5 that lack "key" of partition, then the current disks, and then accepts the loss.
+// requireMissedImport mounts snapshots of servers 3 to 5 that lack "key" of partition, then the current disks, and then recovers from the snapshots.
 func (c *testCluster) requireMissedImport(partition backend.Partition, snapshots map[int]*localstore.MemoryDisk) {
 	current := c.restartAllWithDisks(snapshots)
 	for range 2 { // At the second start the snapshots have the latest layout.
@@ -158,10 +157,12 @@ func (c *testCluster) requireMissedImport(partition backend.Partition, snapshots
 	c.waitForPlacement(time.Minute)
 	requireValue(c.t, c.client, partition, "key", "key")
 
-	c.options.AcceptsLoss = true
 	c.restartAllWithDisks(snapshots)
+	c.mergeDisks()
+	require.Contains(c.t, c.getStatus(3).DescribeCatchUp(), "run 'tenure recover'")
+	require.Contains(c.t, c.recoverBackend().SlotsWithoutSource, c.locateSlot(partition))
 	c.waitForPlacement(time.Minute)
-	requireRefusal(c.t, c.client, partition, client.ErrLossAccepted)
+	putKeys(c.t, c.client, partition, "later")
 }
 
 // The snapshots are in no replica set.
@@ -239,28 +240,26 @@ func TestImportSurvivesTheReplacementOfBothImporters(t *testing.T) {
 // The server loses its links between its copy and the switch, so its last heartbeats of both peers precede the move.
 func TestTargetThatMissesASwitchReportsNoRollback(t *testing.T) {
 	t.Parallel()
-	for _, acceptsLoss := range []bool{true, false} {
-		runCluster(t, backend.ModelOrdered, 9, 1, func(c *testCluster) {
-			c.options.AcceptsLoss = acceptsLoss
-			c.restartServer(5, c.servers[5].disk)
-			c.waitForCatchUp(5 * time.Second)
-			c.startBlockedMove(4)
-			c.resumeMoveUntilProposal(4)
-			healLinks := c.isolateServer(5)
-			c.Sleep(10 * time.Second)
-			latest := c.getStatus(0).Layout
-			require.Greater(t, latest.Version, c.getStatus(5).LayoutVersion+1, "expected a switch and its completion")
-			c.UnblockLink("client", "backend-05")
-			_, err := backendrpc.OfferLayout.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[5].GetPeer(), time.Second, latest)
-			require.NoError(t, err)
-			c.Sleep(time.Second)
-			require.Empty(t, c.getStatus(5).BlockingServers)
-			healLinks()
-			c.waitForPlacement(2 * time.Minute)
-			losses, err := c.client.AcceptLoss()
-			require.Empty(t, losses, "error=%v", err)
-		})
-	}
+	runCluster(t, backend.ModelOrdered, 9, 1, func(c *testCluster) {
+		c.restartServer(5, c.servers[5].disk)
+		c.waitForCatchUp(5 * time.Second)
+		c.startBlockedMove(4)
+		c.resumeMoveUntilProposal(4)
+		healLinks := c.isolateServer(5)
+		c.Sleep(10 * time.Second)
+		latest := c.getStatus(0).Layout
+		require.Greater(t, latest.Version, c.getStatus(5).LayoutVersion+1, "expected a switch and its completion")
+		c.UnblockLink("client", "backend-05")
+		_, err := backendrpc.OfferLayout.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[5].GetPeer(), time.Second, latest)
+		require.NoError(t, err)
+		c.Sleep(time.Second)
+		require.Empty(t, c.getStatus(5).BlockingServers)
+		healLinks()
+		c.waitForPlacement(2 * time.Minute)
+		plan, err := c.planRecovery()
+		require.NoError(t, err)
+		require.False(t, reportsLoss(plan, c.client.ListObservations()))
+	})
 }
 
 // startBlockedMove drains the last three of nine servers, and returns a partition whose copy to servers 3 to 5 waits for crashedIndex.
@@ -307,7 +306,6 @@ func TestDisksOfFormat5ServeTheSlotsThatHaveMovedToThem(t *testing.T) {
 
 // restartAllFromFormat5 restarts all servers after it has removed ImportedEpoch from each stored membership.
 func (c *testCluster) restartAllFromFormat5() {
-	const envelopeVersion = 2
 	c.crashAllServers()
 	for index, node := range c.servers {
 		store := node.disk.Open(c.clientProcess, 0)
@@ -321,14 +319,14 @@ func (c *testCluster) restartAllFromFormat5() {
 		for mutationIndex, mutation := range mutations {
 			stored, err := store.Read(backend.ClassControl, mutation.Key)
 			require.NoError(c.t, err)
-			encoded, err := envelope.Unwrap(envelopeVersion, stored.Bytes)
+			encoded, err := envelope.Unwrap(recordEnvelopeVersion, stored.Bytes)
 			require.NoError(c.t, err)
 			var membership backendrpc.Membership
 			_, err = membership.UnmarshalMsg(encoded)
 			require.NoError(c.t, err)
 			membership.ImportedEpoch = 0
 			encoded, _ = membership.MarshalMsg(nil)
-			mutations[mutationIndex].Value = envelope.Wrap(envelopeVersion, encoded)
+			mutations[mutationIndex].Value = envelope.Wrap(recordEnvelopeVersion, encoded)
 		}
 		require.NoError(c.t, store.Commit(backend.ClassControl, mutations))
 		c.startServer(index)

@@ -435,7 +435,7 @@ func TestSnapshotsOfDrainedServersDisplaceNoLayout(t *testing.T) {
 	})
 }
 
-// The reader has no observations, like a metadata server that has given them up with --accept-loss.
+// The reader has no observations, like a metadata server whose witnesses were all rolled back.
 func TestNewClientIgnoresTheLayoutOnSnapshotsOfDrainedServers(t *testing.T) {
 	t.Parallel()
 	var violation error

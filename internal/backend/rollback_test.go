@@ -12,7 +12,6 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/platform/knownissue"
 )
 
 // The tests of this file concern a client that keeps running while backend disks are exchanged (R32).
@@ -118,63 +117,57 @@ func TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots(t *testing.T) {
 	})
 }
 
-func TestAcceptedLossEndsClientsThatHaveUsedTheLostWrites(t *testing.T) {
+func TestMergedDisksThatLackAWriteAreRefusedUntilARecovery(t *testing.T) {
 	t.Parallel()
 	runOnBothModels(t, 4, func(t *testing.T, c *testCluster) {
-		var exitErr error
-		options := client.GetDefaultOptions()
-		options.OnLossAccepted = func(reason error) { exitErr = reason }
-		owner, _ := c.startClient("owner", options)
+		owner := c.client
 		putKeys(t, owner, logPartition, "old")
 		c.Sleep(10 * time.Millisecond)
 		c.crashServer(2)
 		putKeys(t, owner, logPartition, "key")
 		observations := owner.ListObservations()
-		c.options.AcceptsLoss = true
 		c.restartWithEmptyDisks([]int{0, 1})
-		requireRefusal(t, owner, logPartition, client.ErrLossAccepted)
-		require.ErrorIs(t, exitErr, client.ErrLossAccepted)
+		c.mergeDisks()
+		c.waitForCatchUp(time.Second)
+		requireRefusal(t, owner, logPartition, client.ErrRolledBack)
+		c.client, _ = c.startClient("successor", client.GetDefaultOptions())
+		c.client.AdoptObservations(observations)
+		requireRefusal(t, c.client, logPartition, client.ErrRolledBack)
 
-		// A new process disregards witnesses of the lost writes, and survives restarts that still have the option.
-		exitErr = nil
-		successor, _ := c.startClient("successor", options)
-		successor.AdoptObservations(observations)
-		requireKeys(t, successor, logPartition, []string{"old"})
+		// A new process disregards witnesses of the lost writes, and survives restarts that still have the plan.
+		c.recoverBackend()
+		c.client.AdoptObservations(observations)
+		requireKeys(t, c.client, logPartition, []string{"old"})
 		snapshots := c.cloneDisks(0, 1, 2)
-		putKeys(t, successor, logPartition, "later")
+		putKeys(t, c.client, logPartition, "later")
+		c.restartWithEmptyDisks(nil)
+		c.waitForCatchUp(3 * time.Second)
+		c.recovery = nil
 		c.restartWithEmptyDisks([]int{0})
 		c.waitForCatchUp(3 * time.Second)
-		requireValue(t, successor, logPartition, "later", "later")
+		requireValue(t, c.client, logPartition, "later", "later")
 		c.exchangeDisks(snapshots)
 		c.waitForCatchUp(3 * time.Second)
-		requireRefusal(t, successor, logPartition, client.ErrRolledBack)
-		require.NoError(t, exitErr)
+		requireRefusal(t, c.client, logPartition, client.ErrRolledBack)
 	})
 }
 
-func TestClientAcceptsTheLossOfAdoptedObservations(t *testing.T) {
+func TestRecoveryReportsALossOnlyAfterARollback(t *testing.T) {
 	t.Parallel()
 	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
 		putKeys(t, c.client, logPartition, "old")
 		snapshots := c.cloneDisks(0, 1, 2)
 		putKeys(t, c.client, logPartition, "key")
-		successor, _ := c.startClient("successor", client.GetDefaultOptions())
-		successor.AdoptObservations(c.client.ListObservations())
-		for _, isRolledBack := range []bool{false, true} {
-			if isRolledBack {
-				c.exchangeDisks(snapshots)
-				c.waitForCatchUp(time.Second)
-				requireRefusal(t, successor, logPartition, client.ErrRolledBack)
-				c.BlockLink("successor", c.servers[2].GetName())
-			}
-			losses, err := successor.AcceptLoss()
-			require.NoError(t, err)
-			require.Equal(t, isRolledBack, len(losses) > 0)
-		}
-		c.UnblockLink("successor", c.servers[2].GetName())
+		observations := c.client.ListObservations()
+		plan, err := c.planRecovery()
+		require.NoError(t, err)
+		require.False(t, reportsLoss(plan, observations))
+		c.exchangeDisks(snapshots)
+		require.True(t, reportsLoss(c.recoverBackend(), observations))
+		c.waitForCatchUp(time.Second)
+		c.client.AdoptObservations(observations)
 		c.crashServer(0)
-		requireValue(t, successor, logPartition, "old", "old")
-		requireRefusal(t, c.client, logPartition, client.ErrLossAccepted)
+		requireKeys(t, c.client, logPartition, []string{"old"})
 	})
 }
 
@@ -242,7 +235,7 @@ func TestIdleClientAcceptsReplicaSetThatFormsAgain(t *testing.T) {
 }
 
 // Each current disk learns of the snapshots' boots before it has caught up, so all three look old.
-func TestAcceptLossMergesCurrentDisksThatReturnOneAtATime(t *testing.T) {
+func TestOperatorMergesCurrentDisksThatReturnOneAtATime(t *testing.T) {
 	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		snapshots := c.cloneDisks(0, 1, 2)
@@ -255,8 +248,7 @@ func TestAcceptLossMergesCurrentDisksThatReturnOneAtATime(t *testing.T) {
 		c.exchangeDisks(map[int]*localstore.MemoryDisk{2: current[2]})
 		c.requireNoQuorum()
 		require.Len(t, c.getStatus(2).BlockingServers, 3)
-		c.options.AcceptsLoss = true
-		c.restartWithEmptyDisks(nil)
+		c.mergeDisks()
 		c.waitForCatchUp(time.Second)
 		requireValue(t, c.client, logPartition, "key", "key")
 	})
@@ -335,7 +327,6 @@ func (c *testCluster) restartAllWithDisks(disks map[int]*localstore.MemoryDisk) 
 // Server 2 has restarted too, and has stored no commit that the snapshots lack. So it records the boots of the snapshots, which the current disks have then missed.
 func TestCurrentDisksCatchUpAfterAStartOnTwoSnapshots(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		putKeys(t, c.client, logPartition, "old")
 		c.Sleep(time.Second)
@@ -348,15 +339,11 @@ func TestCurrentDisksCatchUpAfterAStartOnTwoSnapshots(t *testing.T) {
 		requireRefusal(t, c.client, logPartition, client.ErrRolledBack)
 		c.restartAllWithDisks(current)
 		c.Sleep(10 * time.Second)
-		if status := c.getStatus(0); !status.IsCaughtUp() {
-			violation = fmt.Errorf("server 0 has not caught up on its current disk: %s", status.DescribeCatchUp())
-			c.options.AcceptsLoss = true
-			c.restartAllWithDisks(nil)
-		}
+		require.Contains(t, c.getStatus(0).DescribeCatchUp(), "run 'tenure merge-disks'")
+		c.mergeDisks()
 		c.waitForCatchUp(time.Second)
 		requireKeys(t, c.client, logPartition, []string{"key", "old"})
 	})
-	knownissue.Check(t, 332, violation)
 }
 
 // Server 2 has recorded the second boots, but neither the write nor that they served one. The reader has no observations (R24).

@@ -125,7 +125,7 @@ func TestSnapshotsBesideTheLayoutOfADrainedServerHideNoKey(t *testing.T) {
 	}
 }
 
-func TestAcceptLossResumesADrainOnSnapshotsFromBeforeItsFirstBatch(t *testing.T) {
+func TestRecoveryResumesADrainOnSnapshotsFromBeforeItsFirstBatch(t *testing.T) {
 	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
 		partitions := c.putKeyInManySlots()
@@ -133,24 +133,23 @@ func TestAcceptLossResumesADrainOnSnapshotsFromBeforeItsFirstBatch(t *testing.T)
 		c.pollUntil(func() bool { return c.getStatus(0).Layout.CountSlots(3) < backendrpc.SlotCount/2 })
 		c.exchangeDisks(snapshots)
 		c.Sleep(5 * time.Second)
-		require.Contains(t, c.getStatus(3).DescribeCatchUp(), "start them and one metadata server with --accept-loss")
-		c.options.AcceptsLoss = true
-		c.exchangeDisks(snapshots)
+		require.Contains(t, c.getStatus(3).DescribeCatchUp(), "run 'tenure recover'")
+		c.recoverBackend()
 		require.Zero(t, c.waitForPlacement(time.Minute).CountSlots(3))
 		c.requireKeyInSlots(partitions)
 	})
 }
 
 // All six servers are restored, and servers 0 to 2 then get their abandoned disks by mistake.
-func TestEarlierAcceptLossDoesNotCoverTheLayoutOfExchangedDisks(t *testing.T) {
+func TestEarlierMergeDoesNotCoverTheLayoutOfExchangedDisks(t *testing.T) {
 	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
 		restored := c.cloneDisks(0, 1, 2, 3, 4, 5)
 		c.startDrainAfterSnapshots(3)
 		c.pollUntil(func() bool { return c.getStatus(0).Layout.CountSlots(3) < backendrpc.SlotCount/2 })
 		abandoned := c.cloneDisks(0, 1, 2)
-		c.options.AcceptsLoss = true
 		c.restartAllWithDisks(restored)
+		c.mergeDisks()
 		c.Sleep(5 * time.Second)
 		c.exchangeDisks(abandoned)
 		c.Sleep(5 * time.Second)
@@ -178,17 +177,14 @@ func loadMap(t *testing.T, check *witness.Check) *clustermap.Map {
 	return loaded
 }
 
-func TestAcceptLossRequestsTheLayoutFromEveryServer(t *testing.T) {
+func TestRecoveryIgnoresTheLayoutOnSnapshotsOfDrainedServers(t *testing.T) {
 	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
-		newestVersion, check := c.startIsolatedSnapshots(), c.startCheck("metadata")
-		require.Less(t, loadMap(t, check).Version, newestVersion)
-		_, err := check.AdoptObservations(true)
-		require.ErrorContains(t, err, "the backend layout has changed")
-		isLossAccepted, err := check.AdoptObservations(true)
-		require.NoError(t, err)
-		require.False(t, isLossAccepted)
-		require.Equal(t, newestVersion, loadMap(t, check).Version)
+		newestVersion, observations := c.startIsolatedSnapshots(), c.client.ListObservations()
+		require.Less(t, loadMap(t, c.startCheck("metadata")).Version, newestVersion)
+		require.False(t, reportsLoss(c.recoverBackend(), observations))
+		c.Sleep(time.Second)
+		require.Equal(t, newestVersion, loadMap(t, c.startCheck("recovered metadata")).Version)
 	})
 }
 
@@ -204,56 +200,53 @@ func TestObservationOfALaterEpochMakesAGatewayRequestTheLayout(t *testing.T) {
 	})
 }
 
-func TestNoLossIsAcceptedWhileAReplicaSetIsDown(t *testing.T) {
+func TestRecoveryNeedsEveryServerOfTheNewestLayout(t *testing.T) {
 	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
 		c.startIsolatedSnapshots()
-		c.crashServers(0, 1, 2)
-		_, err := c.startCheck("metadata").AdoptObservations(true)
-		require.ErrorContains(t, err, "with layout 1: backend-00, backend-01, backend-02 are unreachable")
+		c.crashAllServers()
+		c.servers = c.servers[1:]
+		_, err := c.planRecovery()
+		require.ErrorContains(t, err, "gives slots to backend-00")
 	})
 }
 
-// The snapshots do not know servers 3 to 5, so the layout of those is unconfirmed. They still serve the running client.
-func TestNoLossIsAcceptedBesideServersThatHaveReplacedAllOthers(t *testing.T) {
+// The snapshots do not know servers 3 to 5, which have replaced them.
+func TestRecoveryKeepsTheKeysOfServersThatHaveReplacedAllOthers(t *testing.T) {
 	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
-		check := c.rollBackFirstServers(func() { c.migrateToNewServers() })
-		_, err := check.AdoptObservations(true)
-		require.ErrorContains(t, err, "according to backend-03, backend-04, backend-05, client.")
-		c.crashServers(3, 4, 5)
-		_, err = check.AdoptObservations(true)
-		require.ErrorContains(t, err, "according to client.")
-		c.clientProcess.Crash()
-		_, err = check.AdoptObservations(true)
-		require.NoError(t, err)
+		partitions, observations := c.rollBackFirstServers(func() { c.migrateToNewServers() })
+		require.False(t, reportsLoss(c.recoverBackend(), observations))
+		c.waitForPlacement(time.Minute)
+		c.requireKeyInSlots(partitions)
 	})
 }
 
-// The running client reads the map from servers 3 to 5, so it would not see the map that accepts the loss.
-func TestNoLossIsAcceptedWhileANodeUsesServersThatJoinedLater(t *testing.T) {
+func TestRecoveryWithoutTheServersThatJoinedLaterContinuesFromTheSnapshots(t *testing.T) {
 	t.Parallel()
-	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
-		check := c.rollBackFirstServers(func() {
-			c.addServers(3)
+	for _, absentIndexes := range [][]int{{3, 4}, {3, 4, 5}} {
+		runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+			putKeys(t, c.client, controlPartition, "old")
+			_, observations := c.rollBackFirstServers(func() {
+				c.addServers(3)
+				c.waitForPlacement(time.Minute)
+			})
+			plan := c.recoverBackend(absentIndexes...)
+			require.True(t, reportsLoss(plan, observations))
+			require.Empty(t, plan.SlotsWithoutSource)
 			c.waitForPlacement(time.Minute)
+			requireValue(t, c.client, controlPartition, "old", "old")
 		})
-		_, err := check.AdoptObservations(true)
-		require.ErrorIs(t, err, client.ErrStaleLayout)
-		c.crashServers(3, 4)
-		_, err = check.AdoptObservations(true)
-		require.NoError(t, err)
-	})
+	}
 }
 
-// rollBackFirstServers starts servers 0 to 2 on disks from before changeLayout, whose result the running client knows. It returns the Check of a starting metadata server.
-func (c *testCluster) rollBackFirstServers(changeLayout func()) *witness.Check {
+// rollBackFirstServers starts servers 0 to 2 on disks from before changeLayout. It returns the partitions that were written after that.
+func (c *testCluster) rollBackFirstServers(changeLayout func()) ([]backend.Partition, []backendrpc.Observation) {
 	c.commitMap()
 	snapshots := c.cloneDisks(0, 1, 2)
 	changeLayout()
-	c.putKeyInManySlots()
-	c.client.GetDirectory().ServeHints()
+	partitions := c.putKeyInManySlots()
 	c.exchangeDisks(snapshots)
 	c.Sleep(5 * time.Second)
-	return c.startCheck("metadata")
+	return partitions, c.client.ListObservations()
 }

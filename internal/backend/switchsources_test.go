@@ -1,7 +1,6 @@
 package backend_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
-	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
 	"tenure/internal/cluster/witness"
 )
@@ -54,38 +52,21 @@ func (c *testCluster) requireNoImport(partition backend.Partition) {
 	require.Error(c.t, err, "keys=%v", keys)
 }
 
-// requireInheritedLoss checks the keys of partition after its import, and that a metadata server's --accept-loss would find a loss.
-func (c *testCluster) requireInheritedLoss(partition backend.Partition, expected ...string) {
-	c.Sleep(time.Second)
-	reader, _ := c.startClient("reader", client.GetDefaultOptions())
-	requireKeys(c.t, reader, partition, expected)
-	losses, err := reader.AcceptLoss()
-	require.NoError(c.t, err)
-	require.NotEmpty(c.t, losses)
-}
-
-func TestSourcesThatAcceptALossEndTheWaitOfAnImport(t *testing.T) {
+func TestRecoveryEndsTheWaitOfAnImportFromRolledBackSources(t *testing.T) {
 	t.Parallel()
-	for _, hasWitnesses := range []bool{true, false} {
-		runCluster(t, backend.ModelOrdered, 9, 1, func(c *testCluster) {
-			partition, snapshots := c.crashAfterSwitch()
-			expected, sources, reason := []string{"old"}, snapshots, "start this backend server, its peers and one metadata server with --accept-loss"
-			if !hasWitnesses {
-				snapshots, expected, reason = nil, []string{"key", "old"}, "no witness answers"
-				c.listWitnessed = func(backend.Backend, []string) ([]backendrpc.Observation, error) {
-					return nil, errors.New("no witness answers")
-				}
-			}
-			c.restartAllWithDisks(snapshots)
-			c.requireNoImport(partition)
-			for index := range sources {
-				require.Contains(t, c.getStatus(index).SwitchRefusal, reason)
-			}
-			c.options.AcceptsLoss = true
-			c.restartAllWithDisks(nil)
-			c.requireInheritedLoss(partition, expected...)
-		})
-	}
+	runCluster(t, backend.ModelOrdered, 9, 1, func(c *testCluster) {
+		partition, snapshots := c.crashAfterSwitch()
+		observations := c.client.ListObservations()
+		c.restartAllWithDisks(snapshots)
+		c.mergeDisks()
+		c.requireNoImport(partition)
+		for index := range snapshots {
+			require.Contains(t, c.getStatus(index).SwitchRefusal, "run 'tenure recover'")
+		}
+		require.True(t, reportsLoss(c.recoverBackend(), observations))
+		c.waitForPlacement(2 * time.Minute)
+		requireKeys(t, c.client, partition, []string{"old"})
+	})
 }
 
 // switchAllSlots gives all servers a layout that switches every slot of source to target, so that source serves none. No copy precedes it.
@@ -104,7 +85,7 @@ func (c *testCluster) switchAllSlots(layout *backendrpc.Layout, source, target b
 	}
 }
 
-func TestClientAcceptsTheLossOfASourceThatServesNoSlot(t *testing.T) {
+func TestRecoveryIncludesASourceThatServesNoSlot(t *testing.T) {
 	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
 		source, layout := backendrpc.ReplicaSet{3, 4, 5}, c.getStatus(0).Layout
@@ -119,15 +100,12 @@ func TestClientAcceptsTheLossOfASourceThatServesNoSlot(t *testing.T) {
 		c.restartAllWithDisks(snapshots)
 		c.waitForCatchUp(5 * time.Second)
 		c.switchAllSlots(layout, source, backendrpc.ReplicaSet{0, 1, 2})
-		c.client, _ = c.startClient("successor", client.GetDefaultOptions())
-		c.client.AdoptObservations(observations)
 		c.Sleep(200 * time.Millisecond)
 		require.Zero(t, c.getStatus(0).FetchedKeyCount)
-		c.client.GetDirectory().AdoptConfirmedLayout(c.getStatus(0).Layout)
-		losses, err := c.client.AcceptLoss()
-		require.NoError(t, err)
-		require.Equal(t, []backendrpc.AcceptLossRequest{{Set: source, LossCount: 1}}, losses)
-		c.requireInheritedLoss(partition, "old")
+		require.True(t, reportsLoss(c.recoverBackend(), observations))
+		c.client.AdoptObservations(observations)
+		c.Sleep(time.Second)
+		requireKeys(t, c.client, partition, []string{"old"})
 	})
 }
 

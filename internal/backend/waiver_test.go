@@ -91,7 +91,7 @@ func TestStartUnderAWaiverTakesNoLaterBootOfAnyReplicaSet(t *testing.T) {
 				return
 			}
 			check.StorageServers = c.startEmptyStorageServer()
-			require.NoError(t, check.WaitForCurrentBackend(t.Context(), check.Client, func(reason error) { require.NoError(t, reason) }))
+			require.NoError(t, check.WaitForCurrentBackend(t.Context(), check.Client, func() error { return nil }, func(reason error) { require.NoError(t, reason) }))
 			rollBack()
 			requireWaiverAdvice(t, check.Client, partition)
 		})

@@ -28,12 +28,6 @@ certificate and reopen its access log, and has no effect on other roles.`,
 	loadConfig := addConfigFlag(command)
 	name := command.Flags().String("name", "", "name of the node in the configuration file")
 	var arguments node.Arguments
-	if role == config.RoleBackend {
-		command.Flags().BoolVar(&arguments.AcceptLoss, "accept-loss", false, "refill an empty or old data_dir from the only disk that is left of its three, which may lack the latest writes")
-	}
-	if role == config.RoleMetadata {
-		command.Flags().BoolVar(&arguments.AcceptLoss, "accept-loss", false, "start although the backend disks were rolled back, and give up the writes that they lack; if the disks are from different instants, those include some from before the oldest")
-	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		signals := make(chan os.Signal, 2)
 		signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)

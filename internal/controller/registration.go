@@ -81,8 +81,8 @@ func (v storageView) isServerDown(name string) bool {
 func checkDiskHistory(current *clustermap.Draft, claim *controllerrpc.StorageRegistration) error {
 	if !current.AdmitsDisk(claim.DiskPosition) {
 		current.RefuseDisk(claim.DiskPosition)
-		return fmt.Errorf("%w: data_dir has used map version %d of another history of the cluster, so the backend disks were restored or rolled back without it; mount the disks that belong together. "+
-			"To give up the writes of that history instead, restart a metadata server with --accept-loss and a configuration file that lists %s", controllerrpc.ErrDeferred, claim.DiskPosition.Version, claim.Node.GetPeer())
+		return fmt.Errorf("%w: data_dir has used map version %d of another history of the cluster, so the backend disks were restored or rolled back without it; "+
+			"mount the disks that belong together, or start this server on an empty data_dir", controllerrpc.ErrDeferred, claim.DiskPosition.Version)
 	}
 	return nil
 }

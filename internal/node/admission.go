@@ -11,6 +11,7 @@ import (
 	"tenure/internal/cluster/witness"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
+	"tenure/internal/node/recovery"
 	"tenure/internal/node/role"
 	"tenure/internal/node/telemetry"
 	"tenure/internal/platform/rpc"
@@ -52,9 +53,13 @@ func (p *process) startAfterAdmission(wait func(reportDelay func(error)) error, 
 
 func (p *process) startBackendAfterAdmission(ctx context.Context) service {
 	identity.ServeDisk(p.Endpoint, p.directory)
+	pending, loadErr := recovery.LoadPending(p.directory)
 	return p.startAfterAdmission(func(reportDelay func(error)) error {
+		if loadErr != nil {
+			return loadErr
+		}
 		admission := &identity.Admission{
-			Endpoint: p.Endpoint, Store: p.directory, Name: p.self.Name, AcceptLoss: p.arguments.AcceptLoss, ReportDelay: reportDelay,
+			Endpoint: p.Endpoint, Store: p.directory, Name: p.self.Name, IsRecovered: pending != nil, ReportDelay: reportDelay,
 			BackendServers: p.listOtherNodes(config.RoleBackend), StorageServers: p.listOtherNodes(config.RoleStorage),
 			StatelessNodes: p.listOtherNodes(config.RoleGateway, config.RoleMetadata), MayCreate: p.directory.HasCreationPermit(),
 		}
@@ -62,7 +67,7 @@ func (p *process) startBackendAfterAdmission(ctx context.Context) service {
 			return err
 		}
 		return p.directory.RemoveCreationPermit()
-	}, func() (service, error) { return p.startBackend(ctx) })
+	}, func() (service, error) { return p.startBackend(ctx, pending) })
 }
 
 // startMetadataAfterAdmission serves the status page from the start, since that shows why the server waits.
@@ -70,7 +75,7 @@ func (p *process) startMetadataAfterAdmission(ctx context.Context) service {
 	getClient := sync.OnceValue(func() *admin.Client { return p.newAdminClient(role.StartFollower(ctx, p.Environment, p.Options)) })
 	p.statusPage = admin.NewStatusPage(func() *admin.Status { return getClient().ReadStatus() })
 	return p.startAfterAdmission(func(reportDelay func(error)) error {
-		return role.WaitForCurrentBackend(ctx, p.Environment, p.Options, p.arguments.AcceptLoss, reportDelay)
+		return role.WaitForCurrentBackend(ctx, p.Environment, p.Options, reportDelay)
 	}, func() (service, error) { return p.startMetadata(ctx), nil })
 }
 

@@ -68,11 +68,7 @@ func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (co
 		return nil, err
 	}
 	endpoint := rpc.Endpoint{Runtime: loops, Transport: connection.Transport}
-	clientOptions := backendclient.GetDefaultOptions()
-	if self.Name != "" {
-		clientOptions.OnLossAccepted = func(reason error) { connection.Exit(reason) }
-	}
-	if connection.BackendClient, err = backendclient.New(endpoint, buildTopology(settings), clientOptions); err != nil {
+	if connection.BackendClient, err = backendclient.New(endpoint, buildTopology(settings), backendclient.GetDefaultOptions()); err != nil {
 		return nil, err
 	}
 	connection.Transport.SetFallbackRelays(connection.BackendClient.GetDirectory().ListPeers)

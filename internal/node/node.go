@@ -41,8 +41,6 @@ type service interface {
 // Arguments holds the settings of a process that are not in the configuration file.
 type Arguments struct {
 	Version string
-	// AcceptLoss starts a backend or metadata server although the backend may lack acknowledged writes.
-	AcceptLoss bool
 }
 
 // process is what all roles have in common.

@@ -85,7 +85,8 @@ func (s *storageService) stop(bool) error {
 
 type backendService struct{ server *replication.Server }
 
-func (p *process) startBackend(ctx context.Context) (service, error) {
+// startBackend takes the plan that 'tenure recover' has left in the directory, or nil.
+func (p *process) startBackend(ctx context.Context, recovery *replication.Recovery) (service, error) {
 	storeOptions := diskstore.GetDefaultOptions()
 	storeOptions.MaxUsedBytes = p.self.DiskQuota.GetValue()
 	store, err := diskstore.Open(p.directory.ContentPath, diskstore.Dependencies{Runtime: p.loops, Queue: p.startDiskQueue(), Logger: p.Logger}, storeOptions)
@@ -94,11 +95,14 @@ func (p *process) startBackend(ctx context.Context) (service, error) {
 	}
 	options := replication.GetDefaultOptions()
 	options.FetchBytesPerSecond = p.settings.Cluster.RepairRate.GetValue()
-	options.ScrubPeriod, options.AcceptsLoss = p.settings.Cluster.ScrubPeriod.GetValue(), p.arguments.AcceptLoss
+	options.ScrubPeriod = p.settings.Cluster.ScrubPeriod.GetValue()
 	server, err := replication.Start(ctx, replication.Dependencies{
 		Endpoint: p.Endpoint, Topology: buildTopology(p.settings), Name: p.self.Name, Store: store, Logger: p.Logger, Exit: p.reportFailure,
-		ListWitnessed: p.newWitnessCheck().ListObservations,
+		Recovery: recovery, ListWitnessed: p.newWitnessCheck().ListObservations,
 	}, options)
+	if err == nil && recovery != nil {
+		err = p.directory.RemoveRecovery()
+	}
 	return &backendService{server}, err
 }
 

@@ -12,11 +12,15 @@ import (
 	"tenure/internal/backend/localstore"
 	"tenure/internal/backend/replication"
 	"tenure/internal/node/role"
+	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/simulator"
 )
 
 // maxBackendCount bounds the backend servers that faults add.
 const maxBackendCount = 7
+
+// mergeApprovalInterval is the period at which 'tenure merge-disks' repeats its request.
+const mergeApprovalInterval = 100 * time.Millisecond
 
 func init() {
 	servers := []roleName{roleBackend}
@@ -42,14 +46,17 @@ func (c *cluster) startReplica(ctx context.Context, n *node, environment role.En
 			c.Schedule(supervisorDelay, func() { c.startNode(n) })
 		}
 	}
-	options := replication.GetDefaultOptions()
-	options.AcceptsLoss = n.acceptsLoss
 	n.replica, err = replication.Start(ctx, replication.Dependencies{
 		Endpoint: environment.Endpoint, Topology: c.topology, Name: n.name, Store: n.replicaDisk.Open(process, diskLatency), Logger: environment.Logger, Exit: exit,
-	}, options)
+		Recovery: n.pendingRecovery,
+	}, replication.GetDefaultOptions())
 	if errors.Is(err, localstore.ErrInjected) {
 		exit(err)
 		return nil
+	}
+	for n.pendingRecovery = nil; err == nil && n.needsMergeApproval; process.Sleep(mergeApprovalInterval) {
+		_, _ = backendrpc.MergeDisks.Call(environment.Endpoint, n.getPeer(), time.Second, &rpc.Empty{})
+		c.hasHiddenBackendDisks() // It ends the approvals.
 	}
 	return err
 }
@@ -147,7 +154,7 @@ func (c *cluster) hideReplicaSetDisks(target *node) func() {
 func (c *cluster) hasHiddenBackendDisks() (hasHidden bool) {
 	for _, n := range c.listNodes(roleBackend) {
 		n.wasDiskHidden = n.isDiskHidden || n.wasDiskHidden && !n.isCaughtUp()
-		hasHidden, n.acceptsLoss = hasHidden || n.wasDiskHidden, n.acceptsLoss && n.wasDiskHidden
+		hasHidden, n.needsMergeApproval = hasHidden || n.wasDiskHidden, n.needsMergeApproval && n.wasDiskHidden
 	}
 	return hasHidden
 }

@@ -58,8 +58,10 @@ type node struct {
 	// backendClient belongs to the latest process, and is nil with a hostile backend.
 	backendClient *backendclient.Client
 	witnessStore  memoryWitnessStore
-	// acceptsLoss is set from the end of rollBackBackend until the disk has caught up.
-	acceptsLoss bool
+	// needsMergeApproval is set from the end of rollBackBackend until the disk has caught up.
+	needsMergeApproval bool
+	// pendingRecovery is applied by the next start of a backend server.
+	pendingRecovery *replication.Recovery
 	// hasFault is set while a single fault is aimed at the node or its host, and healedAt is when the last such fault ended.
 	hasFault bool
 	healedAt time.Duration

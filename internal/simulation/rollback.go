@@ -42,7 +42,8 @@ func (c *cluster) connectWitnesses(n *node, environment *role.Environment) {
 		for _, server := range c.listNodes(roleStorage) {
 			check.StorageServers = append(check.StorageServers, server.getPeer())
 		}
-		if check.ConfirmBackend() == nil {
+		environment.StorageServers = check.StorageServers
+		if role.CompleteRecovery(*environment) == nil && check.ConfirmBackend() == nil {
 			break
 		}
 		client.ForgetObservations()
@@ -71,9 +72,8 @@ func (c *cluster) rollBackBackend(*node) func() {
 			n.process.Crash()
 			n.replicaDisk, disks[index] = disks[index], n.replicaDisk
 			n.isDiskHidden, n.wasDiskHidden = isRolledBack, true
-			// A delayed heartbeat of the snapshots' boots makes the current disks look old. The option must then cost no write and no exit.
-			// A snapshot from before an accepted loss may count as another history, which needs an operator.
-			n.acceptsLoss, n.restoreSnapshot = !isRolledBack, nil
+			// A delayed heartbeat of the snapshots' boots makes the current disks look old. A merge must then cost no write and no exit.
+			n.needsMergeApproval, n.restoreSnapshot = !isRolledBack, nil
 		}
 		for _, n := range servers {
 			c.startNode(n)

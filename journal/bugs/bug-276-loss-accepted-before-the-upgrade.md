@@ -1,4 +1,4 @@
-# Bug 276: bug 273 survives an upgrade from `0afbe3f` (open)
+# Bug 276: bug 273 survives an upgrade from `0afbe3f`
 
 **Found by** an independent model, attacking the fix of bug 273. Only a loss that was accepted on commit `0afbe3f` causes it, since the earlier releases have no witnesses.
 
@@ -19,3 +19,8 @@ Nothing is lost, and a second `--accept-loss` ends the outage. With that commit'
 With that commit's binary, the repeated drain then succeeded in 3 of 3 runs. If that commit raised no loss count, the flag takes effect only once the nodes refuse the backend.
 
 **Tests.** `TestBackendDrainIsRepeatedAfterALossThatFormat4Accepted`, which is expected to fail, and `TestAcceptLossAfterTheUpgradeCoversTheReplicaSetsThatFormat4Left`. Both run real processes of the current binary, and edit the witnesses' records and the partition `losses` to be as that commit left them.
+
+## Remedy
+
+One `tenure recover`, before or after the refusal, ends it for good. Its layout has epochs above those of every stored observation, so none of them applies to any replica set again: see [explicit recovery](../explicit-recovery.md).
+`TestRecoveryEndsTheRefusalAfterALossThatFormat4Accepted` and `TestRecoveryAfterTheUpgradeCoversTheReplicaSetsThatFormat4Left` replace the two tests above.

@@ -27,6 +27,7 @@ var storedTypes = []string{
 	"commitlog.header",
 	"controllerrpc.Change", // The map stores a hash of its encoding with each outcome.
 	"index.manifestRecord", "index.summaryRecord",
+	"mapstore.Recovery",
 	"metadata.storedCompletion", "metadata.storedOutcome",
 	"object.Object", "object.Part", "object.Upload",
 	"storage.catalog",

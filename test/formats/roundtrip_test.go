@@ -15,6 +15,7 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/mapstore"
 	"tenure/internal/cluster/witness"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/metadata/collector"
@@ -71,7 +72,7 @@ func listMessages() []codec {
 		&backendrpc.LineageRequest{}, &backendrpc.LineageReply{}, &backendrpc.WaiveRequest{},
 		&backendrpc.AcceptLossRequest{}, &witness.Record{}, &witness.Announcement{}, &witness.ExchangeRequest{}, &witness.ExchangeReply{},
 		&backendrpc.ScrubPosition{}, &collector.Usage{}, &commitlog.Checkpoint{}, &usage.BucketSize{}, &usage.Histogram{}, &usage.Table{},
-		&admin.NodeReport{}, &admin.ProbeRequest{},
+		&mapstore.Recovery{}, &admin.NodeReport{}, &admin.ProbeRequest{},
 	}
 }
 

@@ -110,7 +110,7 @@ func TestGatewayThatStartsOnARolledBackBackendUsesNoOldMap(t *testing.T) {
 	f.requireTwoCopies()
 }
 
-func TestBackendAcceptLossEndsTheOwners(t *testing.T) {
+func TestOwnersRefuseMergedDisksThatLackTheirWrites(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{})
 	earlierKeys, servers := f.keys, f.GetProcesses(config.RoleBackend)
@@ -118,17 +118,11 @@ func TestBackendAcceptLossEndsTheOwners(t *testing.T) {
 	servers[0].Kill()
 	f.createObjects()
 	f.unmountDisks(servers[1:]...)
-	for _, server := range servers[1:] {
-		server.Command = append(server.Command, "--accept-loss")
-	}
 	f.startStopped()
-	for _, process := range f.GetProcesses(config.RoleMetadata) {
-		f.waitForExit(process, "an operator has accepted the loss")
-		require.Equal(t, 1, process.GetExitStatus(), "systemd must restart it")
-	}
-	f.KillAll() // The other nodes exit only if they have read the backend since its remaining disk stopped.
-	f.ResetAdminClient()
-	f.startAcceptingLoss()
+	f.mergeDisks()
+	f.waitForProblem(admin.KindNodeNotReady, "run 'tenure recover'")
+	f.requireNoWrongAnswer()
+	require.Contains(t, f.recoverAndStart(), "has recorded writes to backend-1, backend-2, backend-3 that the remaining disks may lack")
 	f.keys = earlierKeys
 	f.requireTwoCopies()
 }
@@ -196,7 +190,7 @@ func TestSnapshotsFromTheLastSecondBeforeAPowerLossAreRefused(t *testing.T) {
 }
 
 // The map, the logs and the indexes are then from two instants.
-func TestAcceptLossOpensEveryShardAfterARollbackOfOneReplicaSet(t *testing.T) {
+func TestRecoveryOpensEveryShardAfterARollbackOfOneReplicaSet(t *testing.T) {
 	t.Parallel()
 	for _, firstIndex := range []int{0, 3} {
 		t.Run(fmt.Sprint("first_server=", firstIndex), func(t *testing.T) {
@@ -216,9 +210,7 @@ func TestAcceptLossOpensEveryShardAfterARollbackOfOneReplicaSet(t *testing.T) {
 			f.KillAll()
 			mountSnapshots()
 			f.ResetAdminClient()
-			for _, process := range f.GetProcesses(config.RoleMetadata) {
-				process.Command = append(process.Command, "--accept-loss")
-			}
+			f.recoverStopped()
 			f.waitUntil("the cluster is healthy", func() (bool, any) {
 				f.startStopped()
 				problems := f.GetAdminClient().ReadStatus().Problems
@@ -231,7 +223,7 @@ func TestAcceptLossOpensEveryShardAfterARollbackOfOneReplicaSet(t *testing.T) {
 }
 
 // The last disk of three may have gaps that no node can notice before it opens a shard.
-func TestMetadataServerAcceptsEachLossOfTheBackendOnce(t *testing.T) {
+func TestRecoveryFromTheLastDiskIsCommittedOnce(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{})
 	servers := f.GetProcesses(config.RoleBackend)
@@ -241,11 +233,7 @@ func TestMetadataServerAcceptsEachLossOfTheBackendOnce(t *testing.T) {
 	f.Restart(servers[0]) // Its catch-up copies any write that had skipped it.
 	f.KillAll()
 	f.unmountDisks(servers[1:]...)
-	for _, server := range servers[1:] {
-		server.Command = append(server.Command, "--accept-loss")
-	}
-	f.ResetAdminClient()
-	f.startAcceptingLoss()
+	f.recoverAndStart("--absent", "backend-2,backend-3")
 	acceptedAt := f.readMap().LossAcceptedAt
 	require.NotZero(t, acceptedAt)
 	f.KillAll()
@@ -254,8 +242,7 @@ func TestMetadataServerAcceptsEachLossOfTheBackendOnce(t *testing.T) {
 	f.requireTwoCopies()
 }
 
-// Storage servers exit after an accepted loss too, and may do so first.
-func TestBackendAcceptLossEndsTheOwnersWithoutWitnesses(t *testing.T) {
+func TestOwnersRefuseMergedDisksWithoutWitnesses(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{})
 	servers := f.GetProcesses(config.RoleBackend)
@@ -266,13 +253,14 @@ func TestBackendAcceptLossEndsTheOwnersWithoutWitnesses(t *testing.T) {
 		witness.Kill()
 	}
 	f.unmountDisks(servers[1:]...)
-	for index, server := range servers {
-		if index > 0 {
-			server.Command = append(server.Command, "--accept-loss")
-		}
+	for _, server := range servers {
 		require.NoError(t, server.Start())
 	}
-	for _, process := range f.GetProcesses(config.RoleMetadata) {
-		f.waitForExit(process, "an operator has accepted the loss")
+	f.mergeDisks()
+	for _, witness := range f.GetProcesses(config.RoleStorage) {
+		require.NoError(t, witness.Wipe())
 	}
+	f.startStopped()
+	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
+	f.requireNoWrongAnswer()
 }

@@ -178,7 +178,7 @@ func TestDisksOfAnEarlierCreationAreRefusedAndKept(t *testing.T) {
 	f.requireTwoCopies()
 }
 
-func TestAcceptLossRefillsTheBackendFromItsLastDisk(t *testing.T) {
+func TestRecoveryRefillsTheBackendFromItsLastDisk(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{})
 	f.KillAll()
@@ -186,8 +186,11 @@ func TestAcceptLossRefillsTheBackendFromItsLastDisk(t *testing.T) {
 	f.KillAll()
 	for _, process := range f.GetProcesses(config.RoleBackend)[:2] {
 		require.NoError(t, process.Wipe())
-		process.Command = append(process.Command, "--accept-loss")
 	}
-	f.StartAll()
+	f.startStopped()
+	f.waitForProblem(admin.KindNodeNotReady, "run 'tenure merge-disks'")
+	_, err := f.RunCommand("merge-disks")
+	require.ErrorContains(t, err, "pass --yes")
+	f.recoverAndStart("--absent", "backend-1,backend-2")
 	f.requireTwoCopies()
 }

@@ -49,16 +49,7 @@ func (f *fixture) listExtentFiles(servers []string, volume clustermap.VolumeID) 
 	return paths
 }
 
-// startAcceptingLoss starts the stopped nodes, and gives the first metadata server --accept-loss.
-func (f *fixture) startAcceptingLoss() {
-	f.t.Helper()
-	accepting := f.GetProcesses(config.RoleMetadata)[0]
-	accepting.Kill()
-	accepting.Command = append(accepting.Command, "--accept-loss")
-	f.StartAll()
-}
-
-func TestAcceptLossReusesNoIDAndRecoversMovedVolumes(t *testing.T) {
+func TestRecoveryReusesNoIDAndRecoversMovedVolumes(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 4})
 	moved, err := f.GetAdminClient().Locate("bucket", f.keys[0])
@@ -78,7 +69,7 @@ func TestAcceptLossReusesNoIDAndRecoversMovedVolumes(t *testing.T) {
 	abandoned := f.readMap()
 	f.KillAll()
 	restore(config.RoleBackend)
-	f.startAcceptingLoss()
+	f.recoverAndStart()
 
 	f.keys = earlierKeys
 	f.requireTwoCopies()
@@ -93,7 +84,7 @@ func TestAcceptLossReusesNoIDAndRecoversMovedVolumes(t *testing.T) {
 		require.GreaterOrEqual(t, location.Version.Pieces[0].Volume, abandoned.NextVolumeID)
 	}
 
-	// The flag has no effect once the loss is accepted.
+	// A later start accepts no further loss.
 	f.KillAll()
 	f.StartAll()
 	require.Equal(t, current.LossAcceptedAt, f.readMap().LossAcceptedAt)
@@ -102,33 +93,27 @@ func TestAcceptLossReusesNoIDAndRecoversMovedVolumes(t *testing.T) {
 
 func TestGatewayThatRunsAcrossARollbackAnswersNothingAndExits(t *testing.T) {
 	t.Parallel()
-	for name, roles := range map[string][]config.Role{"restore": {config.RoleBackend, config.RoleStorage}, "accepted loss": {config.RoleBackend}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := startFixture(t, localcluster.Options{MetadataServers: 1})
-			restore := f.backUpDisks()
-			f.StartAll()
-			f.WaitForHealth()
-			abandonedClient, gateway := f.NewClient("abandoned"), f.GetProcesses(config.RoleGateway)[0]
-			for _, process := range f.Processes {
-				if process != gateway {
-					process.Kill()
-				}
-			}
-			gateway.Pause()
-			restore(roles...)
-			f.GetProcesses(config.RoleMetadata)[0].Command = append(f.GetProcesses(config.RoleMetadata)[0].Command, "--accept-loss")
-			f.startStopped()
-			f.waitUntilReady(f.GetProcesses(config.RoleMetadata)[0])
-			gateway.Resume()
-			err := abandonedClient.Do(t.Context(), &s3client.Request{Method: http.MethodPut, Key: "key", SingleAttempt: true}, &s3client.Response{})
-			require.Error(t, err)
-			f.waitUntil("the gateway exits", func() (bool, any) { return !gateway.IsRunning(), gateway.ReadLogTail(5) })
-			require.Equal(t, 1, gateway.GetExitStatus(), "systemd must restart it")
-			f.StartAll()
-			f.requireTwoCopies()
-		})
+	f := startFixture(t, localcluster.Options{MetadataServers: 1})
+	restore := f.backUpDisks()
+	f.StartAll()
+	f.WaitForHealth()
+	abandonedClient, gateway := f.NewClient("abandoned"), f.GetProcesses(config.RoleGateway)[0]
+	for _, process := range f.Processes {
+		if process != gateway {
+			process.Kill()
+		}
 	}
+	gateway.Pause()
+	restore(config.RoleBackend, config.RoleStorage)
+	f.startStopped()
+	f.waitUntilReady(f.GetProcesses(config.RoleMetadata)[0])
+	gateway.Resume()
+	err := abandonedClient.Do(t.Context(), &s3client.Request{Method: http.MethodPut, Key: "key", SingleAttempt: true}, &s3client.Response{})
+	require.Error(t, err)
+	f.waitUntil("the gateway exits", func() (bool, any) { return !gateway.IsRunning(), gateway.ReadLogTail(5) })
+	require.Equal(t, 1, gateway.GetExitStatus(), "systemd must restart it")
+	f.StartAll()
+	f.requireTwoCopies()
 }
 
 // startCollectedFixture returns a stopped cluster that has deleted and collected every object of its backup.
@@ -153,11 +138,11 @@ func startCollectedFixture(t *testing.T) (f *fixture, restore func(roles ...conf
 	return f, restore
 }
 
-func TestAcceptLossReportsTheObjectsThatWereCollected(t *testing.T) {
+func TestRecoveryReportsTheObjectsThatWereCollected(t *testing.T) {
 	t.Parallel()
 	f, restore := startCollectedFixture(t)
 	restore(config.RoleBackend)
-	f.startAcceptingLoss()
+	f.recoverAndStart()
 	f.requireReportedLoss(f.keys)
 	f.requireCommand("fsck", "--delete-lost", "--yes")
 	f.requireRecreation(f.keys)

@@ -109,13 +109,9 @@ func (f *historyFixture) restoreBackup() {
 func (f *historyFixture) acceptBackendRollback() {
 	f.mountBackup(config.RoleBackend)
 	f.keys = slices.Clone(f.backedUpKeys)
-	accepting := f.drawProcess(config.RoleMetadata)
-	accepting.Kill()
-	command := accepting.Command
-	accepting.Command = append(slices.Clone(command), "--accept-loss")
+	f.recoverStopped()
 	f.superviseUntilHealthy()
-	accepting.Kill()
-	accepting.Command = command
+	f.takeBackup() // The earlier one has another cluster ID.
 }
 
 // After each step every object of the current history has two copies, and the keys of abandoned ones can be created again.

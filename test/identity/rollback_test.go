@@ -51,14 +51,13 @@ func TestRolledBackDisksOfOneRoleAreRefused(t *testing.T) {
 	}
 }
 
-func TestAcceptLossStartsFromRolledBackBackend(t *testing.T) {
+func TestRecoveryStartsFromRolledBackBackend(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{})
 	earlierKeys := f.keys
 	f.rollBackDisks(config.RoleBackend)
-	f.FindProcess("metadata-1").Kill()
-	accepting := f.startVariant("metadata-1", func(*config.Config, *config.Node) {}, "--accept-loss")
-	f.waitUntilReady(accepting)
+	f.waitForProblem(admin.KindNodeNotReady, "run 'tenure recover'")
+	require.Contains(t, f.recoverAndStart(), "The backend disks end at cluster map")
 	f.WaitForHealth()
 	f.keys = earlierKeys
 	f.createObjects()

@@ -16,8 +16,8 @@ import (
 	"tenure/internal/tools/s3client"
 )
 
-// The drain ends the replica set that has counted the loss.
-func TestMetadataServerAcceptsALossWhoseSlotsHaveMoved(t *testing.T) {
+// The drains end the replica set that has been recovered.
+func TestRecoveryIsNotRepeatedAfterItsSlotsHaveMoved(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{MetadataServers: 1, BackendServers: 4})
 	servers := f.GetProcesses(config.RoleBackend)
@@ -26,18 +26,11 @@ func TestMetadataServerAcceptsALossWhoseSlotsHaveMoved(t *testing.T) {
 	f.Restart(servers[0]) // Its catch-up copies any write that had skipped it.
 	f.KillAll()
 	f.unmountDisks(servers[1:3]...)
-	for _, server := range servers[1:3] {
-		server.Command = append(server.Command, "--accept-loss")
-	}
-	f.ResetAdminClient()
-	f.StartAll()
-	f.requireCommand("drain", servers[3].Name, "--cancel")
-	f.requireCommand("drain", servers[1].Name, "--wait", clustertest.ReadyTimeout.String())
-	f.startAcceptingLoss()
+	f.recoverAndStart("--absent", "backend-2,backend-3")
 	acceptedAt := f.readMap().LossAcceptedAt
 	require.NotZero(t, acceptedAt)
-
-	// The flag stays in the command, and has no effect after the next move.
+	f.requireCommand("drain", servers[3].Name, "--cancel")
+	f.requireCommand("drain", servers[1].Name, "--wait", clustertest.ReadyTimeout.String())
 	f.requireCommand("drain", servers[1].Name, "--cancel")
 	f.requireCommand("drain", servers[2].Name, "--wait", clustertest.ReadyTimeout.String())
 	f.Restart(f.FindProcess("metadata-1"))
@@ -60,7 +53,7 @@ func (f *fixture) listLogServers(name string) (servers []*localcluster.Process) 
 
 // The snapshots hold the log of the objects. One of the two logs shares its servers with the map, which then lacks
 // the volumes of the replacements. The other is in no map by the time of the rollback.
-func TestAcceptLossKeepsTheObjectsThatPrecedeTheSnapshots(t *testing.T) {
+func TestRecoveryKeepsTheObjectsThatPrecedeTheSnapshots(t *testing.T) {
 	t.Parallel()
 	for owner, drained := range map[string]string{"metadata-1": "metadata-2", "metadata-2": "metadata-1"} {
 		t.Run(owner, func(t *testing.T) {
@@ -83,9 +76,7 @@ func TestAcceptLossKeepsTheObjectsThatPrecedeTheSnapshots(t *testing.T) {
 			f.KillAll()
 			mountSnapshots()
 			f.ResetAdminClient()
-			for _, process := range f.GetProcesses(config.RoleMetadata) {
-				process.Command = append(process.Command, "--accept-loss")
-			}
+			f.recoverStopped()
 			f.waitUntil("the cluster is healthy", func() (bool, any) {
 				f.startStopped()
 				problems := f.GetAdminClient().ReadStatus().Problems

@@ -3,14 +3,11 @@ package identity
 import (
 	"errors"
 	"math"
-	"net/http"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
@@ -19,8 +16,6 @@ import (
 	"tenure/internal/node/config"
 	"tenure/internal/node/datadir"
 	"tenure/internal/platform/envelope"
-	"tenure/internal/platform/knownissue"
-	"tenure/internal/tools/s3client"
 )
 
 // editWitnessRecords applies edit to the record of each storage server. The servers must be stopped.
@@ -53,7 +48,7 @@ func (f *fixture) drainFirstBackendServer() {
 }
 
 // startAfterFormat4Loss returns a running cluster that has accepted the rollback of drainFirstBackendServer as commit 0afbe3f did:
-// the witnesses keep their observations of the drain's replica set, no set inherits a loss count for it, and partition "losses" is empty.
+// the witnesses keep their observations of the drain's replica set, and no set inherits a loss count for it.
 func startAfterFormat4Loss(t *testing.T) *fixture {
 	t.Helper()
 	f := startFixture(t, localcluster.Options{MetadataServers: 1, BackendServers: 4})
@@ -79,54 +74,30 @@ func startAfterFormat4Loss(t *testing.T) *fixture {
 		})
 	})
 	require.NotEmpty(t, abandoned)
-	f.startAcceptingLoss()
-	store, losses := f.GetAdminClient().Backend, backend.Partition{Class: backend.ClassControl, Name: "losses"}
-	lossKeys, err := backend.ListAll(store, losses, "", "")
-	require.NoError(t, err)
-	require.NoError(t, store.Delete(losses, lossKeys...))
+	f.recoverAndStart()
 	f.waitForWitnesses()
 	f.KillAll()
 	f.editWitnessRecords(func(record *witness.Record) { record.Observations = append(record.Observations, abandoned...) })
-
-	metadata := f.GetProcesses(config.RoleMetadata)[0]
-	metadata.Command = slices.DeleteFunc(metadata.Command, func(argument string) bool { return argument == "--accept-loss" })
 	f.ResetAdminClient()
 	f.StartAll()
 	return f
 }
 
-func TestBackendDrainIsRepeatedAfterALossThatFormat4Accepted(t *testing.T) {
+func TestRecoveryEndsTheRefusalAfterALossThatFormat4Accepted(t *testing.T) {
 	t.Parallel()
 	f := startAfterFormat4Loss(t)
 	f.drainFirstBackendServer()
-	var violation error
-	f.waitUntil("a write succeeds, or the status reports a rollback", func() (bool, any) {
-		problems := f.GetAdminClient().ReadStatus().Problems
-		if slices.ContainsFunc(problems, func(problem admin.Problem) bool { return strings.Contains(problem.Message, rollbackMessage) }) {
-			violation = errors.New("the nodes refuse the current backend disks as rolled back")
-			return true, nil
-		}
-		var response s3client.Response
-		err := f.client.Do(t.Context(), &s3client.Request{Method: http.MethodPut, Key: "after-drain", SingleAttempt: true}, &response)
-		return err == nil && response.Status == http.StatusOK, problems
-	})
-
-	// The README's workaround.
-	f.KillAll()
-	f.startAcceptingLoss()
+	f.waitForProblem(admin.KindNodeNotReady, "run 'tenure recover'")
+	f.recoverAndStart()
 	f.createObjects()
 	f.requireObjects()
-	knownissue.Check(t, 276, violation)
 }
 
-// The changelog's upgrade step avoids bug 276.
-func TestAcceptLossAfterTheUpgradeCoversTheReplicaSetsThatFormat4Left(t *testing.T) {
+func TestRecoveryAfterTheUpgradeCoversTheReplicaSetsThatFormat4Left(t *testing.T) {
 	t.Parallel()
 	f := startAfterFormat4Loss(t)
 	acceptedAt := f.readMap().LossAcceptedAt
-	f.KillAll()
-	f.ResetAdminClient()
-	f.startAcceptingLoss()
+	f.recoverAndStart()
 	require.Greater(t, f.readMap().LossAcceptedAt, acceptedAt)
 	f.drainFirstBackendServer()
 	f.createObjects()

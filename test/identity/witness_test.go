@@ -139,7 +139,7 @@ func TestRollbackIsNoticedAfterABackendDrain(t *testing.T) {
 	f.requireNoWrongAnswer()
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
 
-	f.startAcceptingLoss()
+	f.recoverAndStart()
 	f.requireCommand("drain", servers[0].Name, "--wait", clustertest.ReadyTimeout.String())
 	f.keys = f.keys[:objectBatchSize]
 	f.requireObjects()
@@ -166,7 +166,7 @@ func TestBackendDrainIsRepeatedAfterAnAcceptedLoss(t *testing.T) {
 	f.waitForWitnesses()
 	f.KillAll()
 	restore(config.RoleBackend)
-	f.startAcceptingLoss()
+	f.recoverAndStart()
 	acceptedAt := f.readMap().LossAcceptedAt
 	require.NotZero(t, acceptedAt)
 
@@ -255,7 +255,7 @@ func TestLossIsAcceptedAfterABackendDrain(t *testing.T) {
 	restore(config.RoleBackend)
 	f.startAllExcept(f.GetProcesses(config.RoleMetadata)...)
 	time.Sleep(startDelay)
-	f.startAcceptingLoss()
+	f.recoverAndStart()
 	f.keys = f.keys[:objectBatchSize]
 	f.requireObjects()
 }

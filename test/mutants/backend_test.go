@@ -5,7 +5,7 @@ func init() {
 		admission = "backend/replication/admission.go"
 		exclusion = "backend/replication/exclusion.go"
 		heartbeat = "backend/replication/heartbeat.go"
-		recovery  = "backend/replication/recovery.go"
+		recovery  = "backend/replication/catchup.go"
 		set       = "backend/replication/set.go"
 	)
 	register := func(testName string, m mutant) { registerMutants(m.setTest("internal/backend", testName)) }

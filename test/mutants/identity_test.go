@@ -26,13 +26,13 @@ func init() {
 			setTest("internal/controller", "TestRegistrationRefusesWrongDisks"),
 		newMutant(24, "a creation begins over existing data", "cluster/identity/admission.go", "slices.Concat(storage.joined, stateless.joined)", "stateless.joined").
 			setTest("internal/cluster/identity", admissionTest),
-		newMutant(24, "an empty backend disk joins a single survivor", "cluster/identity/admission.go", "memberCount > 0 && a.AcceptLoss", "memberCount > 0").
+		newMutant(24, "an empty backend disk joins a single survivor", "cluster/identity/admission.go", "memberCount > 0 && a.isMergeApproved.Load()", "memberCount > 0").
 			setTest("internal/cluster/identity", admissionTest),
 		newMutant(24, "empty disks form a cluster by themselves", "cluster/identity/admission.go", "memberCount == 0 && !mayCreate", "false").
 			setTest("internal/cluster/identity", "TestEmptyDisksFormClusterOnlyOnRequest"),
-		newMutant(24, "a replica set catches up with two empty disks", "backend/replication/recovery.go", "if len(names) <= 1 ||", "if len(names) <= 2 ||").
+		newMutant(24, "a replica set catches up with two empty disks", "backend/replication/catchup.go", "if len(names) <= 1 ||", "if len(names) <= 2 ||").
 			setTest("internal/backend", "TestReplicaSetWithTwoEmptyDisksAnswersNothing"),
-		newMutant(24, "a replica set catches up with two old disks", "backend/replication/recovery.go", "return stored.IsOld || latest", "return false && latest").
+		newMutant(24, "a replica set catches up with two old disks", "backend/replication/catchup.go", "return stored.IsOld || latest", "return false && latest").
 			setTest("internal/backend", "TestReplicaSetWithTwoOldDisksAnswersNothing"),
 		newMutant(9, "a log is sealed without a checkpoint that the map names", "controller/ownership.go", "epochs[index] != shard.Epoch", "epochs[index] != shard.Epoch && false").
 			setTest("internal/controller", "TestLogThatLacksAnOpenedShardIsNotSealed"),

@@ -11,7 +11,6 @@ func init() {
 	register(rollbackTest, newMutant(32, "a client accepts any boot", history, "return h.verifiedBootIDs[position].Load() == bootID", "h.verifiedBootIDs[position].Store(bootID)\n\treturn true"))
 	register(rollbackTest, newMutant(32, "a lineage ignores commit counts", "backend/backendrpc/lineage.go", "isFound && l.Boots[position][index].CommitCounts.Includes(boot.CommitCounts)", "isFound"))
 	register(rollbackTest, newMutant(32, "an old disk stores a refused write", "backend/replication/handlers.go", "isSkipped := verified != backendrpc.BootIDs{} &&", "isSkipped := false &&"))
-	register("TestAcceptedLossEndsClientsThatHaveUsedTheLostWrites", newMutant(32, "an accepted loss ends no process", "backend/replication/recovery.go", "describeLoss(lineage.LossCount+1,", "describeLoss(lineage.LossCount,"))
 	register("TestClientRefusesTwoServersUntilTheyHaveMergedTheThird", newMutant(32, "new boots beside an excluded replica need no witness", history, "return new(observation.BootIDs)", "return nil"))
 	register("TestClientAsksTheWitnessesBeforeItUsesANewBoot", newMutant(32, "a new boot is checked without the witnesses", history, "publish == nil && readEvidence == nil", "true"))
 	register("TestRestartedWitnessExposesSnapshotsToARunningClient", newMutant(32, "a new boot is checked without the saved records", history, "if readEvidence != nil {", "if false {"))
@@ -41,17 +40,12 @@ func init() {
 	register("TestTargetsImportNothingFromSourcesThatLackTheirOwnImport", newMutant(32, "an import reads sources that lack their own import", missedImport,
 		"isImporting := slot.Replicas == r.members &&", "isImporting :="))
 	register("TestSwitchOfTheMapsSlotCompletesAfterAPowerLoss", newMutant(32, "a source reads the map from targets that wait for it", "cluster/witness/check.go", "isLocalRead := !errors", "isLocalRead := false && !errors"))
-	register("TestClientAcceptsTheLossOfASourceThatServesNoSlot", newMutant(32, "an accepted loss omits the source of a switch", history, "slot.GetEpoch(set) != 0", "set == slot.Replicas"))
 	const evidence = "backend/replication/layoutevidence.go"
 	register("TestAbandonedServersPassOnNoLayoutDuringAStart", newMutant(32, "servers that joined later confirm their own layout", evidence, "if r.members[0] <=", "if true || r.members[0] <="))
 	register("TestRestoredDiskAwaitsItsLatePeerBesideOneThatTheRestoreMissed", newMutant(32, "a disk gives up slots without a peer's evidence", evidence, "return !needsEvidence", "return true"))
-	const staleLayout, layoutCheck = "backend/replication/stalelayout.go", "backend/client/layoutcheck.go"
+	const staleLayout = "backend/replication/stalelayout.go"
 	register("TestNewClientIgnoresTheLayoutOnSnapshotsOfDrainedServers", newMutant(32, "a replica set serves slots that a confirmed layout has moved", staleLayout,
 		"refused.Slots[slotIndex].Epoch > current.Slots[slotIndex].Epoch", "false"))
-	register("TestEarlierAcceptLossDoesNotCoverTheLayoutOfExchangedDisks", newMutant(32, "an earlier --accept-loss adopts an abandoned layout", staleLayout,
-		"return !hasAgreed &&", "return (true || hasAgreed) &&"))
-	register("TestNoLossIsAcceptedBesideServersThatHaveReplacedAllOthers", newMutant(32, "a loss is accepted under a stale layout", layoutCheck, "!current.hasSetRetainedIn(layout)", "false"))
-	register("TestNoLossIsAcceptedWhileAReplicaSetIsDown", newMutant(32, "a loss is accepted without the layout of each replica set", layoutCheck, "len(names) >= quorumSize", "false"))
 	registerMutants(newMutant(32, "a shard stays closed after an accepted loss", "cluster/clustermap/history.go", "member.PrecedesLoss = true", "member.PrecedesLoss = false").
 		setTest("internal/controller", "TestShardsOpenAfterTheLossOfTheirLogIsAccepted"))
 	registerMutants(newMutant(32, "a shard keeps pointers into volumes that were given up", "metadata/salvage.go", "return current.FindVolume(piece.Volume) == nil", "return false && piece.Volume == 0").

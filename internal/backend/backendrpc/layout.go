@@ -18,6 +18,11 @@ func (b Boot) IsExcluded() bool { return b.ID&1 == 1 }
 // GetRunID returns the ID of the run that b names or excludes.
 func (b Boot) GetRunID() uint64 { return b.ID &^ 1 }
 
+// MarkCaughtUp records the end of a catch-up.
+func (m *Membership) MarkCaughtUp() {
+	m.HasCaughtUp, m.IsOld, m.RecoverySources = true, false, [ReplicaCount]bool{}
+}
+
 // ListSets returns the replica sets that hold the slot's keys.
 func (s *Slot) ListSets() []ReplicaSet {
 	if s.Phase == PhaseStable {

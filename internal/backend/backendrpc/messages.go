@@ -44,7 +44,7 @@ type BootProgress struct {
 type Lineage struct {
 	// Boots holds, by position, the last MaxLineageBoots in ascending order of their IDs. One with zero counts is only known to be of this history.
 	Boots [ReplicaCount][]BootProgress
-	// LossCount rises when an operator accepts the loss of acknowledged writes.
+	// LossCount is the number of losses that an operator had accepted under formats 4 to 6. An Observation with a lower one is void.
 	LossCount uint64
 	// RetainedBootIDs are the boots that were not excluded when LossCount last rose. Their disks belong to the history that continued.
 	RetainedBootIDs BootIDs
@@ -94,7 +94,7 @@ type WaiveRequest struct {
 	Names []string
 }
 
-// AcceptLossRequest raises the Lineage.LossCount of Set.
+// AcceptLossRequest is the Lineage.LossCount of Set.
 type AcceptLossRequest struct {
 	Set       ReplicaSet
 	LossCount uint64
@@ -268,6 +268,8 @@ type Membership struct {
 	IsOld bool
 	// ImportedEpoch means that this disk holds the import of each slot that has switched to the set up to that epoch (R32). It is 0 up to format 5.
 	ImportedEpoch uint64
+	// RecoverySources marks the disks that a recovery has named, until this one has merged them. None of them may be replaced or excluded before that.
+	RecoverySources [ReplicaCount]bool
 }
 
 // ScrubPosition is what a server stores about its scrub: the first key that the current pass has not verified.
@@ -295,8 +297,7 @@ type Heartbeat struct {
 	// IsSilent marks the positions that the sender is ready to exclude.
 	IsSilent [ReplicaCount]bool
 	// Progress holds the sender's own, and the highest that it has heard of each peer. Until it has chosen a boot, its own is that of its disk's last one.
-	Progress  [ReplicaCount]BootProgress
-	LossCount uint64
+	Progress [ReplicaCount]BootProgress
 	// WrittenBootIDs are those of the sender's Lineage.
 	WrittenBootIDs BootIDs
 	// Lineage is nil if the receiver is known to have recorded the same boots, and the sender knows its WrittenBootIDs.
@@ -414,6 +415,10 @@ type Status struct {
 	IsRefilling bool `json:"-"`
 	// BlockingServers names the servers, this one included, whose empty or old disks keep a replica set from catching up (R24).
 	BlockingServers []string `json:"blocking_servers"`
+	// LacksImports means that the disks of BlockingServers precede the move of slots to them, so that no merge yields those keys (R32).
+	LacksImports bool `json:"-"`
+	// IsEmptyRecoverySource means that the peers await the disk that a recovery has named for this server, which runs on an empty one.
+	IsEmptyRecoverySource bool `json:"-"`
 	// DivergedPeers names the peers whose disks have continued in another history than this one (R32).
 	DivergedPeers []string `json:"-"`
 	// ConflictingPeers names two peers that have diverged from each other, and of which this disk could follow either.

@@ -1603,9 +1603,9 @@ func (z *GetRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 15
+	// map header, size 14
 	// string "Fingerprint"
-	o = append(o, 0x8f, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
+	o = append(o, 0x8e, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.Fingerprint)
 	// string "Set"
 	o = append(o, 0xa3, 0x53, 0x65, 0x74)
@@ -1662,9 +1662,6 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Progress[za0004].CommitCounts[za0005])
 		}
 	}
-	// string "LossCount"
-	o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendUint64(o, z.LossCount)
 	// string "WrittenBootIDs"
 	o = append(o, 0xae, 0x57, 0x72, 0x69, 0x74, 0x74, 0x65, 0x6e, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
@@ -1861,12 +1858,6 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "LossCount":
-			z.LossCount, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LossCount")
-				return
-			}
 		case "WrittenBootIDs":
 			var zb0008 uint32
 			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1916,7 +1907,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + 12 + msgp.Uint64Size + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 9 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 7 + msgp.Uint64Size + 11 + z.Membership.Msgsize() + 14 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Uint8Size + 14 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (21 + msgp.Uint64Size + (ClassCount * (msgp.Uint64Size)))) + 10 + msgp.Uint64Size + 15 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 8
+	s = 1 + 12 + msgp.Uint64Size + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 9 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 7 + msgp.Uint64Size + 11 + z.Membership.Msgsize() + 14 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Uint8Size + 14 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (21 + msgp.Uint64Size + (ClassCount * (msgp.Uint64Size)))) + 15 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 8
 	if z.Lineage == nil {
 		s += msgp.NilSize
 	} else {
@@ -3122,9 +3113,9 @@ func (z *ListRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Membership) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Boots"
-	o = append(o, 0x86, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
+	o = append(o, 0x87, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0001 := range z.Boots {
 		// map header, size 2
@@ -3153,6 +3144,12 @@ func (z *Membership) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "ImportedEpoch"
 	o = append(o, 0xad, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74, 0x65, 0x64, 0x45, 0x70, 0x6f, 0x63, 0x68)
 	o = msgp.AppendUint64(o, z.ImportedEpoch)
+	// string "RecoverySources"
+	o = append(o, 0xaf, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0003 := range z.RecoverySources {
+		o = msgp.AppendBool(o, z.RecoverySources[za0003])
+	}
 	return
 }
 
@@ -3263,6 +3260,24 @@ func (z *Membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ImportedEpoch")
 				return
 			}
+		case "RecoverySources":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecoverySources")
+				return
+			}
+			if zb0005 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0005}
+				return
+			}
+			for za0003 := range z.RecoverySources {
+				z.RecoverySources[za0003], bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RecoverySources", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3281,7 +3296,7 @@ func (z *Membership) Msgsize() (s int) {
 	for za0001 := range z.Boots {
 		s += 1 + 3 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Boots[za0001].Address)
 	}
-	s += 10 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 6 + msgp.BoolSize + 14 + msgp.Uint64Size
+	s += 10 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 6 + msgp.BoolSize + 14 + msgp.Uint64Size + 16 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize))
 	return
 }
 
@@ -4586,9 +4601,9 @@ func (z Stamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 30
+	// map header, size 32
 	// string "Name"
-	o = append(o, 0xde, 0x0, 0x1e, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0xde, 0x0, 0x20, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Layout"
 	o = append(o, 0xa6, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74)
@@ -4622,6 +4637,12 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.BlockingServers {
 		o = msgp.AppendString(o, z.BlockingServers[za0001])
 	}
+	// string "LacksImports"
+	o = append(o, 0xac, 0x4c, 0x61, 0x63, 0x6b, 0x73, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74, 0x73)
+	o = msgp.AppendBool(o, z.LacksImports)
+	// string "IsEmptyRecoverySource"
+	o = append(o, 0xb5, 0x49, 0x73, 0x45, 0x6d, 0x70, 0x74, 0x79, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+	o = msgp.AppendBool(o, z.IsEmptyRecoverySource)
 	// string "DivergedPeers"
 	o = append(o, 0xad, 0x44, 0x69, 0x76, 0x65, 0x72, 0x67, 0x65, 0x64, 0x50, 0x65, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.DivergedPeers)))
@@ -4802,6 +4823,18 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "BlockingServers", za0001)
 					return
 				}
+			}
+		case "LacksImports":
+			z.LacksImports, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LacksImports")
+				return
+			}
+		case "IsEmptyRecoverySource":
+			z.IsEmptyRecoverySource, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsEmptyRecoverySource")
+				return
 			}
 		case "DivergedPeers":
 			var zb0003 uint32
@@ -5056,7 +5089,7 @@ func (z *Status) Msgsize() (s int) {
 	for za0001 := range z.BlockingServers {
 		s += msgp.StringPrefixSize + len(z.BlockingServers[za0001])
 	}
-	s += 14 + msgp.ArrayHeaderSize
+	s += 13 + msgp.BoolSize + 22 + msgp.BoolSize + 14 + msgp.ArrayHeaderSize
 	for za0002 := range z.DivergedPeers {
 		s += msgp.StringPrefixSize + len(z.DivergedPeers[za0002])
 	}

@@ -25,11 +25,10 @@ var (
 
 // Calls from an operator.
 var (
-	Exclude    = rpc.NewMethod[ExcludeRequest, rpc.Empty]("backend.exclude", rpc.LaneInteractive)
-	Drain      = rpc.NewMethod[DrainRequest, Layout]("backend.drain", rpc.LaneInteractive)
-	AcceptLoss = rpc.NewMethod[AcceptLossRequest, rpc.Empty]("backend.accept_loss", rpc.LaneInteractive)
-	// AbandonSet is AcceptLoss for a replica set that has no slots. Every set of the server inherits the count.
-	AbandonSet = rpc.NewMethod[AcceptLossRequest, rpc.Empty]("backend.abandon_set", rpc.LaneInteractive)
+	Exclude = rpc.NewMethod[ExcludeRequest, rpc.Empty]("backend.exclude", rpc.LaneInteractive)
+	Drain   = rpc.NewMethod[DrainRequest, Layout]("backend.drain", rpc.LaneInteractive)
+	// MergeDisks approves one catch-up from empty or old disks, in each replica set that waits.
+	MergeDisks = rpc.NewMethod[rpc.Empty, rpc.Empty]("backend.merge_disks", rpc.LaneInteractive)
 	// WaiveWitnesses lasts until the receiving process ends.
 	WaiveWitnesses = rpc.NewMethod[WaiveRequest, rpc.Empty]("backend.waive_witnesses", rpc.LaneInteractive)
 	// CheckExclusion returns the refusal that Exclude would, and changes nothing. A server of an earlier release lacks it.

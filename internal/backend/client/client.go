@@ -48,8 +48,6 @@ type Options struct {
 	OnLayoutReply func(serverName string, reply *backendrpc.LayoutReply)
 	// OnLayoutChange, if set, runs after the Directory has adopted a layout. It must not block.
 	OnLayoutChange func()
-	// OnLossAccepted, if set, must end the process: an operator has given up writes that the Client has seen (R32). It must not block.
-	OnLossAccepted func(reason error)
 }
 
 // GetDefaultOptions returns the production Options.

@@ -12,12 +12,9 @@ import (
 	"tenure/internal/platform/rpc"
 )
 
-// Errors of a replica that lacks writes which the Client has seen (R32).
-var (
-	ErrRolledBack = errors.New("its disk lacks writes that the cluster has used, so the backend disks were rolled back; mount the current ones, and follow 'tenure status' if they then wait. " +
-		"After a restore of all directories, restart the nodes that kept running. To give up the writes that these disks lack instead, start a metadata server with --accept-loss")
-	ErrLossAccepted = errors.New("an operator has accepted the loss of backend writes that this process has used, so it must start again")
-)
+// ErrRolledBack is the error of a replica that lacks writes which the Client has seen (R32).
+var ErrRolledBack = errors.New("its disk lacks writes that the cluster has used, so the backend disks were rolled back; " +
+	"mount the current ones, and follow 'tenure status' if they then wait. If those are lost, run 'tenure recover'")
 
 // origin is the part of a reply that identifies its history.
 type origin struct {
@@ -124,9 +121,6 @@ func (h *setHistory) checkBootLocked(position int, bootID uint64) (err error) {
 	}
 	for index := range h.own {
 		if own := &h.own[index]; h.lacksWritesLocked(own, position, bootID, lineage) {
-			if lineage.LossCount > own.LossCount {
-				return ErrLossAccepted
-			}
 			err = ErrRolledBack
 		}
 	}
@@ -182,11 +176,6 @@ func (c *Client) fetchLineage(h *setHistory, position int, bootIDs backendrpc.Bo
 	backendrpc.GetLineage.Send(c.endpoint, peer, c.options.Timeout/lineageTimeoutDivisor, request, func(reply *backendrpc.LineageReply, err error) {
 		h.mutex.Lock()
 		if err == nil {
-			if slices.ContainsFunc(h.own, func(own backendrpc.Observation) bool {
-				return reply.Lineage.LossCount > own.LossCount && h.lacksWritesLocked(&own, position, bootID, &reply.Lineage)
-			}) {
-				checkBoot = nil // checkBootLocked returns ErrLossAccepted, which needs no witness, and for which they exit too.
-			}
 			if checkBoot != nil {
 				err = checkBoot(&ReplicaState{ServerName: peer.Name, Set: h.set, Position: position, FirstEpoch: h.firstEpoch, LineageReply: *reply})
 			}
@@ -204,9 +193,6 @@ func (c *Client) fetchLineage(h *setHistory, position int, bootIDs backendrpc.Bo
 		waiters := h.waiters[bootID]
 		delete(h.waiters, bootID)
 		h.mutex.Unlock()
-		if errors.Is(err, ErrLossAccepted) && c.options.OnLossAccepted != nil {
-			c.options.OnLossAccepted(err)
-		}
 		for _, waiter := range waiters {
 			waiter(err)
 		}

@@ -33,13 +33,20 @@ type Usage struct {
 	BackgroundError string
 }
 
-// Store holds one key space per class. A call on one class never waits for
-// another class. It is safe for concurrent use, and retains no argument.
-type Store interface {
+// Reader is the part of a Store that the disk of a stopped server offers.
+type Reader interface {
 	// ScanKeys calls visit for every key, in no particular order. key is valid only until visit returns.
 	ScanKeys(class backend.Class, visit func(key []byte) error) error
 	// Read returns the value of key, or ErrNotFound. The caller owns the Buffer. It blocks its thread.
 	Read(class backend.Class, key []byte) (*buffer.Buffer, error)
+	// GetCommitCount returns the number of synced commits of class since the disk was empty. It never blocks.
+	GetCommitCount(class backend.Class) uint64
+}
+
+// Store holds one key space per class. A call on one class never waits for
+// another class. It is safe for concurrent use, and retains no argument.
+type Store interface {
+	Reader
 	// ReadCached is Read if that succeeds without waiting for the disk, and otherwise returns nil.
 	ReadCached(class backend.Class, key []byte) *buffer.Buffer
 	// ReadUncached is Read from the device, even if the page cache has the value.
@@ -50,8 +57,6 @@ type Store interface {
 	// Commit applies mutations in order and atomically, and returns after they are synced.
 	// It blocks only through the sched.Runtime, so a task of an event loop may call it.
 	Commit(class backend.Class, mutations []Mutation) error
-	// GetCommitCount returns the number of synced commits of class since the disk was empty. It never blocks.
-	GetCommitCount(class backend.Class) uint64
 	// CheckSpace returns backendrpc.ErrDiskFull if class may store no more values. It never blocks.
 	CheckSpace(class backend.Class) error
 	// GetUsage returns a recent measurement. It never blocks.

@@ -119,11 +119,11 @@ func isIncompleteBeside(stored *backendrpc.Membership, position int, newer *back
 }
 
 // isSoleNewerDisk reports whether remote was last heard with writes that both other disks lack. Those may be a restore
-// that has missed remote, so they wait (R24) and record nothing of its history, until an operator has accepted a loss.
+// that has missed remote, so they wait (R24) and record nothing of its history, until an operator has approved the merge.
 func (r *replicaSet) isSoleNewerDisk(remote *peer) bool {
 	otherState := r.getOtherPeer(remote).getState()
 	newer, other := remote.getState().compared, otherState.compared
-	if newer == nil || otherState.lineage == nil || r.server.options.AcceptsLoss || len(r.server.view.Load().setGroups[r.members]) == 0 {
+	if newer == nil || otherState.lineage == nil || r.isMergeApproved.Load() || len(r.server.view.Load().setGroups[r.members]) == 0 {
 		return false
 	}
 	return !knowsBoots(r.lineage.Load(), newer.WrittenBootIDs) && isIncompleteBeside(r.membership.Load(), r.position, newer) &&
@@ -136,7 +136,7 @@ func (r *replicaSet) isSoleNewerDisk(remote *peer) bool {
 func (r *replicaSet) awaitsOtherPeer(sender *peer, heartbeat *backendrpc.Heartbeat) bool {
 	other := r.getOtherPeer(sender)
 	state := other.getState()
-	isRequired := isIncompleteBeside(r.membership.Load(), r.position, heartbeat) && !heartbeat.Membership.IsCovered[other.position] && !r.server.options.AcceptsLoss
+	isRequired := isIncompleteBeside(r.membership.Load(), r.position, heartbeat) && !heartbeat.Membership.IsCovered[other.position] && !r.isMergeApproved.Load()
 	return state.lineage == nil && (!state.isFailing || isRequired)
 }
 

@@ -98,6 +98,18 @@ func (s *Server) handleExclude(request *backendrpc.ExcludeRequest) (*rpc.Empty, 
 	return &rpc.Empty{}, nil
 }
 
+// handleMergeDisks lets each replica set that has not caught up do so from the disks that it has.
+// Clients still compare the lineage with the observations (R32).
+func (s *Server) handleMergeDisks(*rpc.Empty) (*rpc.Empty, error) {
+	for _, set := range s.view.Load().activeSets {
+		if !set.isCaughtUp(set.membership.Load()) && !set.isMergeApproved.Swap(true) {
+			s.logger.Warn("an operator has approved a catch-up from empty or old disks", "set", set.members)
+			set.notifyLoops()
+		}
+	}
+	return &rpc.Empty{}, nil
+}
+
 func (s *Server) handleCheckExclusion(request *backendrpc.ExcludeRequest) (*rpc.Empty, error) {
 	_, err := s.listPeersToWaive(request.Name)
 	return &rpc.Empty{}, err
@@ -137,13 +149,16 @@ func (r *replicaSet) checkWaiver(membership *backendrpc.Membership, remote *peer
 	case survivorState.isFailing || isUnrecorded && (survivorState.lineage == nil || !remoteState.isFailing):
 		return false, fmt.Errorf("%s does not reach %s either; two of the three must run, and 'tenure status' says why one waits", selfName, survivor.name)
 	case r.isCoveredBySurvivor(membership, remote):
+	case membership.RecoverySources[remote.position]:
+		return false, fmt.Errorf("%s has yet to merge %s, whose disk the recovery has named; start it, or run 'tenure recover' again with --absent %[2]s",
+			selfName, remote.name)
 	case !membership.HasCaughtUp:
 		return false, fmt.Errorf(lostDiskFormat, selfName, remote.name)
 	case !isUnrecorded && !survivorState.heartbeat.Membership.HasCaughtUp:
 		return false, fmt.Errorf(lostDiskFormat, survivor.name, remote.name)
-	case isUnrecorded || r.isSoleNewerDisk(remote) || (isOldDisk(membership, membership, r.position) || r.isBehindOwnBoot()) && !r.server.options.AcceptsLoss:
+	case isUnrecorded || r.isSoleNewerDisk(remote) || (isOldDisk(membership, membership, r.position) || r.isBehindOwnBoot()) && !r.isMergeApproved.Load():
 		return false, fmt.Errorf("the disk of %s is older than its last start, so writes that only it and %s held would be lost; "+
-			"mount its current disk, bring %[2]s back, or start %[1]s with --accept-loss", selfName, remote.name)
+			"mount its current disk, or bring %[2]s back. If neither is possible, run 'tenure merge-disks', and repeat the exclusion", selfName, remote.name)
 	}
 	return true, nil
 }

@@ -80,9 +80,13 @@ func (s *Server) storeRecord(key string, record msgp.Marshaler) error {
 	return s.records.storeRecord(encodeRecord(key, record))
 }
 
-// loadRecord leaves record unchanged if key is absent.
 func (s *Server) loadRecord(key string, record msgp.Unmarshaler) error {
-	stored, err := s.store.Read(backend.ClassControl, []byte(key))
+	return loadRecord(s.store, key, record)
+}
+
+// loadRecord leaves record unchanged if key is absent.
+func loadRecord(store localstore.Reader, key string, record msgp.Unmarshaler) error {
+	stored, err := store.Read(backend.ClassControl, []byte(key))
 	if errors.Is(err, localstore.ErrNotFound) {
 		return nil
 	} else if err != nil {

@@ -98,7 +98,7 @@ func (r *replicaSet) buildHeartbeat(received *backendrpc.Heartbeat) *backendrpc.
 	heartbeat := &backendrpc.Heartbeat{
 		Fingerprint: current.Fingerprint, Set: r.members, Position: r.position, BootID: bootID, Membership: *membership, LayoutVersion: current.Version,
 		IsCaughtUp: r.isCaughtUp(membership), SpaceLevel: uint8(s.store.GetUsage().Level), IsDiskStalled: s.store.isStalled(),
-		Progress: r.listProgress(bootID), LossCount: lineage.LossCount, WrittenBootIDs: lineage.WrittenBootIDs, JoinIDs: current.ListJoinIDs(r.members),
+		Progress: r.listProgress(bootID), WrittenBootIDs: lineage.WrittenBootIDs, JoinIDs: current.ListJoinIDs(r.members),
 	}
 	heartbeat.Membership.ImportedEpoch = r.membership.Load().ImportedEpoch // hasMissedImport needs it to be read after LayoutVersion.
 	if received == nil || r.needsLineages(received, membership) {
@@ -113,6 +113,7 @@ func (r *replicaSet) buildHeartbeat(received *backendrpc.Heartbeat) *backendrpc.
 // receiveHeartbeat takes a request or a reply from either peer. It returns after the sender's boots are on the disk.
 func (r *replicaSet) receiveHeartbeat(heartbeat *backendrpc.Heartbeat, isReply bool) error {
 	s, sender := r.server, r.peers[(heartbeat.Position+backendrpc.ReplicaCount-r.position-1)%backendrpc.ReplicaCount]
+	r.approveRecoveredMerge(&heartbeat.Membership, heartbeat.Position)
 	if isRecordable, err := r.checkHistory(sender, heartbeat); !isRecordable || err != nil {
 		return err
 	}
@@ -179,7 +180,6 @@ func (p *peer) runHeartbeats() {
 		}
 		r.excludeSilentPeers()
 		r.updateSpaceLevel()
-		p.adoptLossCount()
 		if r.isCaughtUp(r.membership.Load()) {
 			p.wake.Wait(heartbeatInterval)
 		} else {

@@ -36,7 +36,7 @@ func (s *Server) canAdoptLayout(current, next *backendrpc.Layout) bool {
 		if set == nil || !set.membership.Load().HasCaughtUp || slices.Contains(moved.ListSets(), slot.Replicas) {
 			continue
 		}
-		if installed.hasPeerWithLayout(moved.Epoch, next) || s.isLayoutAcceptedByOperator(next) {
+		if installed.hasPeerWithLayout(moved.Epoch, next) {
 			return true
 		}
 		needsEvidence = true
@@ -121,6 +121,6 @@ func (s *Server) buildFormerHeartbeat(current *view, request *backendrpc.Heartbe
 		return nil
 	}
 	lineage.AddBoot(position, backendrpc.BootProgress{BootID: reply.Membership.OwnBootID})
-	reply.Lineage, reply.LossCount, reply.WrittenBootIDs = lineage, lineage.LossCount, lineage.WrittenBootIDs
+	reply.Lineage, reply.WrittenBootIDs = lineage, lineage.WrittenBootIDs
 	return reply
 }

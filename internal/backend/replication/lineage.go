@@ -6,14 +6,17 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/localstore"
 	"tenure/internal/platform/rpc"
 )
 
 // This file keeps the lineage of a replica set, by which a client tells a restart from a rollback (R32).
 
-func (s *Server) getCommitCounts() (counts backendrpc.CommitCounts) {
+func (s *Server) getCommitCounts() backendrpc.CommitCounts { return getCommitCounts(s.store) }
+
+func getCommitCounts(store localstore.Reader) (counts backendrpc.CommitCounts) {
 	for class := range counts {
-		counts[class] = s.store.GetCommitCount(backend.Class(class))
+		counts[class] = store.GetCommitCount(backend.Class(class))
 	}
 	return counts
 }
@@ -102,22 +105,7 @@ func (p *peer) mergeWithLineage(membership *backendrpc.Membership, groups []*gro
 	return p.set.extendLineage(merged)
 }
 
-// isAcceptingLoss reports whether a catch-up from required proceeds only because of Options.AcceptsLoss.
-func (r *replicaSet) isAcceptingLoss(membership *backendrpc.Membership, current *view, required []*peer) bool {
-	lacksUncoveredPeer := slices.ContainsFunc(r.peers[:], func(remote *peer) bool {
-		return !slices.Contains(required, remote) && !r.isCoveredBySurvivor(membership, remote) && !membership.IsCovered[remote.position]
-	})
-	return r.server.options.AcceptsLoss && (len(r.listIncompleteDisks(membership, current)) > 1 || membership.IsOld && lacksUncoveredPeer)
-}
-
 func (r *replicaSet) getLossCount() uint64 { return r.lineage.Load().LossCount }
-
-func (r *replicaSet) raiseLossCount(lossCount uint64) error {
-	if lossCount <= r.getLossCount() {
-		return nil
-	}
-	return r.extendLineage(describeLoss(lossCount, r.membership.Load()))
-}
 
 // listLosses includes the loss of a catch-up in progress, since a group serves before that ends.
 func (r *replicaSet) listLosses() []backendrpc.AcceptLossRequest {
@@ -128,12 +116,18 @@ func (r *replicaSet) listLosses() []backendrpc.AcceptLossRequest {
 	return losses
 }
 
-// inheritLosses precedes the import of a slot, whose gaps only a metadata server's --accept-loss can give up.
-// A count that names this set becomes its own, so clients disregard their observations of it from an abandoned history.
+// inheritLosses precedes the import of a slot. Only formats 4 to 6 raised loss counts, and their witnesses may keep observations of the lost writes.
+// A count that names this set becomes its own, so clients disregard those observations.
 func (r *replicaSet) inheritLosses(losses []backendrpc.AcceptLossRequest) error {
 	for _, loss := range losses {
-		if loss.Set == r.members {
-			if err := r.raiseLossCount(loss.LossCount); err != nil {
+		if loss.Set == r.members && loss.LossCount > r.getLossCount() {
+			inherited := &backendrpc.Lineage{LossCount: loss.LossCount}
+			for position, boot := range &r.membership.Load().Boots {
+				if !boot.IsExcluded() {
+					inherited.RetainedBootIDs[position] = boot.ID
+				}
+			}
+			if err := r.extendLineage(inherited); err != nil {
 				return err
 			}
 		}
@@ -144,25 +138,6 @@ func (r *replicaSet) inheritLosses(losses []backendrpc.AcceptLossRequest) error 
 	return r.extendLineage(&backendrpc.Lineage{InheritedLosses: losses})
 }
 
-// describeLoss returns what a loss that is accepted under membership adds to a lineage.
-func describeLoss(lossCount uint64, membership *backendrpc.Membership) *backendrpc.Lineage {
-	loss := &backendrpc.Lineage{LossCount: lossCount}
-	for position, boot := range &membership.Boots {
-		if !boot.IsExcluded() {
-			loss.RetainedBootIDs[position] = boot.ID
-		}
-	}
-	return loss
-}
-
-// adoptLossCount serves a replica that needs no catch-up after a loss was accepted on its peer.
-func (p *peer) adoptLossCount() {
-	membership := p.set.membership.Load()
-	if confirmation := p.getConfirmation(membership); confirmation != nil && confirmation.IsCaughtUp && p.set.isCaughtUp(membership) {
-		_ = p.set.raiseLossCount(confirmation.LossCount) // The next heartbeat repeats it.
-	}
-}
-
 func (s *Server) registerLineageHandlers() {
 	backendrpc.GetLineage.HandleInline(s.endpoint, func(request *backendrpc.LineageRequest, respond func(*backendrpc.LineageReply, error)) {
 		if request.MergingBootIDs == (backendrpc.BootIDs{}) {
@@ -170,22 +145,6 @@ func (s *Server) registerLineageHandlers() {
 		} else { // It writes to the disk.
 			s.endpoint.Runtime.Go(func() { respond(s.handleGetLineage(request)) })
 		}
-	})
-	backendrpc.AcceptLoss.Handle(s.endpoint, func(request *backendrpc.AcceptLossRequest) (*rpc.Empty, error) {
-		set, err := s.getReplicaSet(request.Set)
-		if err != nil {
-			return nil, err
-		}
-		s.logger.Warn("an operator has accepted the loss of acknowledged writes", "set", request.Set, "loss_count", request.LossCount)
-		return &rpc.Empty{}, set.raiseLossCount(request.LossCount)
-	})
-	backendrpc.AbandonSet.Handle(s.endpoint, func(request *backendrpc.AcceptLossRequest) (*rpc.Empty, error) {
-		for _, set := range s.view.Load().activeSets {
-			if err := set.inheritLosses([]backendrpc.AcceptLossRequest{*request}); err != nil {
-				return nil, err
-			}
-		}
-		return &rpc.Empty{}, nil
 	})
 }
 

@@ -1,10 +1,6 @@
 package replication
 
-import (
-	"slices"
-
-	"tenure/internal/backend/backendrpc"
-)
+import "tenure/internal/backend/backendrpc"
 
 // This file keeps a replica from serving a slot whose import its disk lacks (R32). Observations
 // cannot expose snapshots from before a move if no client has used the target set since.
@@ -70,30 +66,7 @@ func (r *replicaSet) mergeMissedImports(membership *backendrpc.Membership) error
 			return remote.mergeGroups(membership, missed, func(*group) {})
 		}
 	}
-	required := r.listRequiredPeers(membership)
-	mayHaveImport := func(remote *peer) bool { return !remote.hasMissedImport(firstEpoch, current.Version) }
-	if !r.server.options.AcceptsLoss || len(required) == 0 || slices.ContainsFunc(required, mayHaveImport) {
-		return nil
-	}
-	return r.acceptMissedImports(membership, current, missed, required)
-}
-
-// acceptMissedImports continues with what this disk and the required peers have of the missed groups.
-func (r *replicaSet) acceptMissedImports(membership *backendrpc.Membership, current *view, missed []*group, required []*peer) error {
-	lossCount := r.getLossCount() + 1
-	for _, remote := range required {
-		if err := remote.mergeGroups(membership, missed, func(*group) {}); err != nil {
-			return err
-		}
-	}
-	if err := r.raiseLossCount(lossCount); err != nil {
-		return err
-	}
-	r.server.logger.Warn("an operator has accepted the loss of imported slots", "set", r.members, "loss_count", lossCount)
-	for _, replica := range missed {
-		r.markMergedImport(current, replica, current.Version)
-	}
-	return r.storeImportedEpoch()
+	return nil
 }
 
 // getImportedEpoch returns the last Membership.ImportedEpoch of the peer's boot that membership names, or 0.

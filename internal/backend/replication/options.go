@@ -37,9 +37,6 @@ type Options struct {
 	StallTimeout      time.Duration
 	// ScrubPeriod is the time in which the server reads and verifies all of its values.
 	ScrubPeriod time.Duration
-	// AcceptsLoss lets an emptied or old disk catch up in a replica set that has any used disk left (R24),
-	// and a disk that is known to be old catch up without a peer that an operator excludes (R25).
-	AcceptsLoss bool
 }
 
 // GetDefaultOptions returns the production Options.

@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"tenure/internal/backend"
@@ -38,6 +37,8 @@ type Dependencies struct {
 	Logger *slog.Logger
 	// Exit is called once if the Server has stopped because it was superseded or its disk failed. It must not block.
 	Exit func(error)
+	// Recovery may be nil. Start applies it to Store, unless that has been done.
+	Recovery *Recovery
 	// ListWitnessed returns the observations of enough witnesses, and may block. If it is nil, slots move without that check (R32).
 	// switching reads this server's replicas of the slots that are switching away from it, which no client can read before their import.
 	// It returns backendrpc.ErrTopologyMismatch for any other slot.
@@ -69,9 +70,8 @@ type Server struct {
 	awaitedServers atomic.Pointer[[]string]
 	// refusedLayoutVersion is that of the last layout that canAdoptLayout has refused.
 	refusedLayoutVersion atomic.Uint64
-	// newerLayout is the last report of recordLayoutReply, or nil. agreeingServers has the names of the servers that have replied without a newer layout.
-	newerLayout     atomic.Pointer[layoutReport]
-	agreeingServers sync.Map
+	// newerLayout is the last report of recordLayoutReply, or nil.
+	newerLayout atomic.Pointer[layoutReport]
 	// isFounder means that the disk is older than the first layout, and so lacks no write of that layout's replica sets.
 	isFounder atomic.Bool
 	// startCommitCounts is what the disk had when this process started.
@@ -111,7 +111,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	s.records = newRecordStore(s.store, runtime, s.logger)
 	clientOptions := client.GetDefaultOptions()
 	clientOptions.SelfName, clientOptions.OnLayoutChange, clientOptions.OnLayoutReply = s.self.Name, s.layoutWake.Notify, s.recordLayoutReply
-	clientOptions.OnLossAccepted, clientOptions.CanAdoptLayout = s.stop, func(current, next *backendrpc.Layout) bool {
+	clientOptions.CanAdoptLayout = func(current, next *backendrpc.Layout) bool {
 		return s.canAdoptLayout(current, next) && s.checkRegistration(current, next)
 	}
 	backendClient, err := client.New(s.endpoint, topology, clientOptions)
@@ -121,7 +121,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	s.directory = backendClient.GetDirectory()
 	s.relaying = s.endpoint.WithRelays(s.directory.ListPeers)
 	s.locator, _ = s.directory.GetPlacement()
-	if err := s.loadStore(); err != nil {
+	if err := s.loadStore(dependencies.Recovery); err != nil {
 		return nil, err
 	}
 	s.registerClientHandlers()
@@ -131,6 +131,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	backendrpc.WaiveWitnesses.Handle(s.endpoint, s.handleWaiveWitnesses)
 	backendrpc.Exclude.Handle(s.endpoint, s.handleExclude)
 	backendrpc.CheckExclusion.Handle(s.endpoint, s.handleCheckExclusion)
+	backendrpc.MergeDisks.Handle(s.endpoint, s.handleMergeDisks)
 	runtime.Go(s.waitForFirstLayout)
 	runtime.Go(s.runLayoutUpdates)
 	runtime.Go(s.runCopies)
@@ -156,13 +157,16 @@ func newStopFunction(parent context.Context, exit func(error)) (context.Context,
 	}
 }
 
-func (s *Server) loadStore() error {
+func (s *Server) loadStore(recovery *Recovery) error {
 	for index := range s.groups {
 		s.groups[index] = newGroup(placement.GroupID(index))
 	}
 	s.startCommitCounts = s.getCommitCounts()
 	if err := s.checkIdentity(); err != nil {
 		return fmt.Errorf("check the identity of the backend disk: %w", err)
+	}
+	if err := s.applyRecovery(recovery); err != nil {
+		return fmt.Errorf("apply the plan of 'tenure recover': %w", err)
 	}
 	var stored backendrpc.Layout
 	err := s.loadKeys()

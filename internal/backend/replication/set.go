@@ -33,8 +33,8 @@ type replicaSet struct {
 	pendingLineage atomic.Pointer[backendrpc.LineageReply]
 	// hasUnrecordedWrite is set by a client's write, until recordWrites has run.
 	hasUnrecordedWrite atomic.Bool
-	// acceptedSwitchVersion is the last layout whose switches from this set Options.AcceptsLoss has exempted from checkWitnessed.
-	acceptedSwitchVersion atomic.Uint64
+	// isMergeApproved is set by an operator, and lets the set catch up from empty or old disks once (R24).
+	isMergeApproved atomic.Bool
 	// heardProgress holds, by position, the highest progress in any heartbeat.
 	heardProgress [backendrpc.ReplicaCount]atomic.Pointer[backendrpc.BootProgress]
 }
@@ -55,6 +55,7 @@ func loadReplicaSet(server *Server, layout *backendrpc.Layout, members backendrp
 	if err := server.loadRecord(getMembershipKey(members), membership); err != nil {
 		return nil, err
 	}
+	r.approveRecoveredMerge(membership, r.position)
 	return r, r.loadLineage()
 }
 

@@ -25,7 +25,6 @@ func (s *Server) recordLayoutReply(serverName string, reply *backendrpc.LayoutRe
 		return
 	}
 	if reply.Layout == nil || !reply.Layout.IsNewerThan(current.Layout) {
-		s.agreeingServers.Store(serverName, true)
 		if report := s.newerLayout.Load(); report != nil && report.serverName == serverName {
 			s.newerLayout.CompareAndSwap(report, nil)
 		}
@@ -48,17 +47,6 @@ func (s *Server) checkSlotNotMoved(current *view, slotIndex int) error {
 		return fmt.Errorf("%w: %s has layout %d, and slot %d has moved in layout %d", backendrpc.ErrTopologyMismatch, s.self.Name, current.Version, slotIndex, refused.Version)
 	}
 	return nil
-}
-
-// isLayoutAcceptedByOperator reports whether Options.AcceptsLoss replaces a peer's evidence for next, which still needs this disk.
-// The option does not cover a server that has had this disk's layout since the start, since its disk may have been exchanged later.
-func (s *Server) isLayoutAcceptedByOperator(next *backendrpc.Layout) bool {
-	report := s.newerLayout.Load()
-	if !s.options.AcceptsLoss || report == nil || report.layout != next {
-		return false
-	}
-	_, hasAgreed := s.agreeingServers.Load(report.serverName)
-	return !hasAgreed && next.CountSlots(next.FindServer(s.self.Name)) > 0
 }
 
 // addRefusedLayout must follow the other fields of status. A server that has caught up omits a refusal without a report, since that layout is abandoned.

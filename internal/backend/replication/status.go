@@ -87,7 +87,7 @@ func (s *Server) GetStatus() backendrpc.Status {
 	for _, set := range current.activeSets {
 		set.addStatus(&status, current)
 		if names := set.listDisksWithoutImport(current); len(names) > 0 {
-			status.BlockingServers, status.IsRefilling = append(status.BlockingServers, names...), true
+			status.BlockingServers, status.IsRefilling, status.LacksImports = append(status.BlockingServers, names...), true, true
 		}
 	}
 	// Without a group, no peer has confirmed the layout, which may be from an old disk.
@@ -112,6 +112,7 @@ func (r *replicaSet) addStatus(status *backendrpc.Status, current *view) {
 	}
 	if !r.isCaughtUp(membership) {
 		status.BlockingServers = append(status.BlockingServers, r.listBlockingDisks(membership, current)...)
+		status.IsEmptyRecoverySource = status.IsEmptyRecoverySource || r.isEmptyRecoverySource(membership)
 		if r.havePeersDiverged() {
 			status.ConflictingPeers = append(status.ConflictingPeers, r.peers[0].name, r.peers[1].name)
 		}

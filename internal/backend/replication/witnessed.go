@@ -16,13 +16,13 @@ const witnessRetryInterval = time.Second
 var (
 	errAwaitingWitnesses = errors.New("the observations of the witnesses have not been read yet")
 	errSourceRolledBack  = errors.New("its disk lacks writes that the cluster has used, so the backend disks were rolled back; mount the current ones. " +
-		"To give up the writes that these disks lack instead, start this backend server, its peers and one metadata server with --accept-loss")
+		"If those are lost, run 'tenure recover'")
 )
 
 // needsWitnessCheck reports whether the set is the source of a move of slot, whose copy or import must pass checkWitnessed.
 func (r *replicaSet) needsWitnessCheck(slot *backendrpc.Slot) bool {
 	if slot.Phase == backendrpc.PhaseSwitching {
-		return slot.Others == r.members && slot.SourceEpoch != 0 && slot.PhaseVersion > r.acceptedSwitchVersion.Load()
+		return slot.Others == r.members && slot.SourceEpoch != 0
 	}
 	return slot.Phase == backendrpc.PhaseCopying && slot.Replicas == r.members
 }
@@ -69,26 +69,6 @@ func (r *replicaSet) getSwitchRefusal(current *view) error {
 	default:
 		return nil
 	}
-}
-
-// acceptUnconfirmedSwitch lets Options.AcceptsLoss end the wait of an import for checkWitnessed. A metadata server's
-// --accept-loss cannot if the map's slot is switching. The targets inherit the raised loss count.
-func (r *replicaSet) acceptUnconfirmedSwitch() error {
-	s, current := r.server, r.server.view.Load()
-	if !s.options.AcceptsLoss {
-		return nil
-	}
-	lossCount := r.getLossCount() + 1
-	reason := r.getSwitchRefusal(current)
-	if reason == nil {
-		return nil
-	}
-	if err := r.raiseLossCount(lossCount); err != nil {
-		return err
-	}
-	s.logger.Warn("an operator has accepted an import from an unconfirmed disk", "set", r.members, "loss_count", lossCount, "reason", reason)
-	r.acceptedSwitchVersion.Store(current.Version)
-	return nil
 }
 
 // requestWitnessed starts one read of the witnesses, unless the last began within witnessRetryInterval or has not ended.

@@ -10,6 +10,7 @@ package valuelog
 
 import (
 	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -103,8 +104,8 @@ type Log struct {
 	checkpointBytes   int64
 }
 
-// Open recovers or creates the Log in directory. It needs free space only to create one.
-func Open(directory Directory, runtime sched.Runtime, monitor Monitor, options Options) (*Log, error) {
+// loadLog writes to directory only if that has no checkpoint.
+func loadLog(directory Directory, runtime sched.Runtime, monitor Monitor, options Options) (*Log, error) {
 	l := &Log{
 		directory: directory, runtime: runtime, monitor: monitor, options: options,
 		closing: make(chan struct{}), spares: make(chan spare), scrubRequests: make(chan chan struct{}), commitLock: sched.NewSemaphore(runtime, 1),
@@ -114,6 +115,35 @@ func Open(directory Directory, runtime sched.Runtime, monitor Monitor, options O
 		return nil, errors.Join(err, l.Close())
 	}
 	l.commitCount.Store(l.nextSequence)
+	return l, nil
+}
+
+// OpenReadOnly returns a Log that changes no file, and whose commits fail. It returns fs.ErrNotExist if directory has no Log.
+func OpenReadOnly(directory Directory, runtime sched.Runtime) (*Log, error) {
+	names, err := directory.List()
+	if err != nil {
+		return nil, err
+	}
+	isLogFile := func(name string) bool {
+		_, isSegment := parseSegmentName(name)
+		return isSegment || name == checkpointName
+	}
+	if !slices.ContainsFunc(names, isLogFile) {
+		return nil, fs.ErrNotExist
+	}
+	l, err := loadLog(directory, runtime, nil, Options{})
+	if err == nil {
+		l.commitErr = errors.ErrUnsupported
+	}
+	return l, err
+}
+
+// Open recovers or creates the Log in directory. It needs free space only to create one.
+func Open(directory Directory, runtime sched.Runtime, monitor Monitor, options Options) (*Log, error) {
+	l, err := loadLog(directory, runtime, monitor, options)
+	if err != nil {
+		return nil, err
+	}
 	// A process that is restarted again and again may never reach its first maintenance, and each start takes new segments.
 	if err := errors.Join(l.writeCheckpointIfDue(), l.retireSegments()); err != nil {
 		monitor.ReportError(err)

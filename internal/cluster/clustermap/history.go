@@ -85,13 +85,14 @@ func (m *Map) SetTerm(id TermID, baseVersion Version) {
 	}
 }
 
-// AcceptLoss gives up the histories that have reached the positions abandoned, and reuses none of their versions and IDs (R32).
+// HasAcceptedLoss reports whether m derives from an AcceptLoss of abandoned, whose Version is at least that of every earlier map.
+func (m *Map) HasAcceptedLoss(abandoned Position) bool { return m.LossAcceptedAt > abandoned.Version }
+
+// AcceptLoss gives up the history that has reached abandoned, and reuses none of its versions and IDs (R32).
 // Every volume counts as changed, so a server to which such a history has moved a replica hands it back. Every shard opens again, from what remains.
-func (d *Draft) AcceptLoss(abandoned []Position) {
-	for _, position := range abandoned {
-		d.Version = max(d.Version, position.Version)
-		d.NextVolumeID, d.NextBucketID = max(d.NextVolumeID, position.NextVolumeID), max(d.NextBucketID, position.NextBucketID)
-	}
+func (d *Draft) AcceptLoss(abandoned Position) {
+	d.Version = max(d.Version, abandoned.Version)
+	d.NextVolumeID, d.NextBucketID = max(d.NextVolumeID, abandoned.NextVolumeID), max(d.NextBucketID, abandoned.NextBucketID)
 	d.Version, d.NextVolumeID, d.NextBucketID = d.Version+lossMargin, d.NextVolumeID+lossMargin, d.NextBucketID+lossMargin
 	d.LossAcceptedAt, d.LossAcceptedBelow, d.Controller = d.Version, d.NextVolumeID, 0
 	d.RefusedTerms = nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -44,12 +45,15 @@ type Admission struct {
 	Name string
 	// The other nodes of the configuration, by role. StatelessNodes holds the gateways and the metadata servers.
 	BackendServers, StorageServers, StatelessNodes []rpc.Peer
-	// AcceptLoss lets an empty disk join when only one backend disk of the cluster remains.
-	AcceptLoss bool
 	// MayCreate has the effect of a standing RequestCreation. The caller keeps it on the disk, so a failed mount hides it.
 	MayCreate bool
+	// IsRecovered means that a recovery has named this disk, so that empty ones may join beside it alone.
+	IsRecovered bool
 	// ReportDelay receives the reason after each attempt that does not admit the server.
 	ReportDelay func(reason error)
+
+	// isMergeApproved lets an empty disk join when only one backend disk of the cluster remains.
+	isMergeApproved atomic.Bool
 }
 
 // RequestCreation makes one attempt to begin a creation on the empty disks of backendServers.
@@ -59,6 +63,12 @@ func RequestCreation(endpoint rpc.Endpoint, backendServers []rpc.Peer) error {
 		return fmt.Errorf("%s: %w", first.Name, err)
 	}
 	return nil
+}
+
+// ApproveMerge lets the empty disk of backendServer join beside a single disk of the cluster. It lasts as long as that process.
+func ApproveMerge(endpoint rpc.Endpoint, backendServer rpc.Peer) error {
+	_, err := approveMerge.Call(endpoint, backendServer, pollTimeout, &rpc.Empty{})
+	return err
 }
 
 // Wait returns nil once the server may start. An empty disk has joined a creation by then. Call it once.
@@ -81,11 +91,15 @@ func (a *Admission) Wait(ctx context.Context) error {
 		return nil
 	}
 	create.Handle(a.Endpoint, func(*rpc.Empty) (*rpc.Empty, error) { return &rpc.Empty{}, joinCreation(true) })
+	approveMerge.Handle(a.Endpoint, func(*rpc.Empty) (*rpc.Empty, error) {
+		a.isMergeApproved.Store(true)
+		return &rpc.Empty{}, nil
+	})
 	wasEmpty := !a.Store.GetDisk().Joined
 	for attemptCount := 0; ctx.Err() == nil; attemptCount++ {
 		var err error
 		if !wasEmpty {
-			if err = checkCreation(a.Store.GetDisk().CreationID, pollNodes(a.Endpoint, a.BackendServers)); err == nil || errors.Is(err, ErrOtherCreation) {
+			if err = a.checkUsedDisk(); err == nil || errors.Is(err, ErrOtherCreation) {
 				return err
 			}
 		} else if err = joinCreation(a.MayCreate); a.Store.GetDisk().Joined {
@@ -97,6 +111,16 @@ func (a *Admission) Wait(ctx context.Context) error {
 		runtime.Sleep(GetPollInterval(attemptCount, len(a.BackendServers)+len(a.StorageServers)+len(a.StatelessNodes)))
 	}
 	return ctx.Err()
+}
+
+func (a *Admission) checkUsedDisk() error {
+	backends := pollNodes(a.Endpoint, a.BackendServers)
+	for _, peer := range a.BackendServers {
+		if a.IsRecovered && len(backends.joined) == 0 && slices.Contains(backends.empty, peer.Name) {
+			_ = ApproveMerge(a.Endpoint, peer) // The next poll repeats it.
+		}
+	}
+	return checkCreation(a.Store.GetDisk().CreationID, backends)
 }
 
 // GetPollInterval returns the delay after the attempt with the index attemptCount. It doubles up to maxPollInterval. It also limits one waiting
@@ -171,7 +195,7 @@ func checkCreation(own clustermap.CreationID, backends pollResult) error {
 func (a *Admission) chooseCreation(mayCreate bool) (creation clustermap.CreationID, isNew bool, err error) {
 	backends := pollNodes(a.Endpoint, a.BackendServers)
 	creation, memberCount := backends.findLargestCreation()
-	if memberCount >= quorumSize || memberCount > 0 && a.AcceptLoss {
+	if memberCount >= quorumSize || memberCount > 0 && a.isMergeApproved.Load() {
 		return creation, false, nil
 	}
 	storage, stateless := pollNodes(a.Endpoint, a.StorageServers), pollNodes(a.Endpoint, a.StatelessNodes)
@@ -182,7 +206,8 @@ func (a *Admission) chooseCreation(mayCreate bool) (creation clustermap.Creation
 			"To discard the cluster instead, stop every node and empty the data_dir of every storage server", ErrExists, FormatNames(used))
 	case len(used) > 0:
 		err = fmt.Errorf("%w, but data_dir is empty, and only %d of the %d backend servers that are needed to refill it have their data (empty data_dir: %s; no answer: %s); "+
-			"start the others with their disks. If only one backend disk is left, start the empty servers with --accept-loss", ErrExists, memberCount, quorumSize, FormatNames(backends.empty), FormatNames(backends.silent))
+			"start the others with their disks. If only one backend disk is left, run 'tenure merge-disks'",
+			ErrExists, memberCount, quorumSize, FormatNames(backends.empty), FormatNames(backends.silent))
 	case memberCount == 0 && !mayCreate:
 		err = errors.New("data_dir is empty, and no node that answers has data; if the cluster is new, run 'tenure create', and otherwise mount the disks and restart the nodes")
 	case !quorum.Tally{Count: len(storage.empty), Total: len(a.StorageServers)}.IsMajority():

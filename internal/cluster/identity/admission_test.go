@@ -48,16 +48,22 @@ func listPeers(servers []*server, excluded *server) (peers []rpc.Peer) {
 	return peers
 }
 
-func (v *server) start(t *testing.T, s *simulator.Simulator, backends, storage []*server, acceptLoss bool) {
+func (v *server) start(t *testing.T, s *simulator.Simulator, backends, storage []*server, approvesMerge bool) {
 	v.process, v.result = s.StartProcess(v.name), ""
 	identity.ServeDisk(v.process.GetEndpoint(), v.disk)
 	if !slices.Contains(backends, v) {
 		return
 	}
 	admission := &identity.Admission{
-		Endpoint: v.process.GetEndpoint(), Store: v.disk, Name: v.name, AcceptLoss: acceptLoss, MayCreate: v.mayCreate,
+		Endpoint: v.process.GetEndpoint(), Store: v.disk, Name: v.name, MayCreate: v.mayCreate,
 		BackendServers: listPeers(backends, v), StorageServers: listPeers(storage, nil),
 		ReportDelay: func(reason error) { v.result = reason.Error() },
+	}
+	if approvesMerge {
+		v.process.Go(func() {
+			v.process.Sleep(time.Second)
+			require.NoError(t, identity.ApproveMerge(v.process.GetEndpoint(), simulator.GetDefaultPeer(v.name)))
+		})
 	}
 	v.process.Go(func() {
 		if err := admission.Wait(t.Context()); err != nil {
@@ -72,7 +78,7 @@ func TestBackendServerStartsOnlyWithinItsCreation(t *testing.T) {
 	// "e" is an empty disk, "-" a stopped server, and a digit a creation. Creation 0 is that of format 1.
 	for _, test := range []struct {
 		backends, storage string
-		acceptLoss        bool
+		approvesMerge     bool
 		expected          string // For the first backend server.
 	}{
 		{backends: "eee", storage: "ee-", expected: "admitted"},
@@ -80,13 +86,13 @@ func TestBackendServerStartsOnlyWithinItsCreation(t *testing.T) {
 		{backends: "ee-", storage: "eee", expected: "the cluster is new, and waits"},
 		{backends: "eee", storage: "ee1", expected: "every backend server is empty"},
 		{backends: "eee", storage: "000", expected: "every backend server is empty"},
-		{backends: "eee", storage: "111", acceptLoss: true, expected: "every backend server is empty"},
+		{backends: "eee", storage: "111", approvesMerge: true, expected: "every backend server is empty"},
 		{backends: "e11", storage: "---", expected: "admitted"},
 		{backends: "e00", storage: "000", expected: "admitted"},
 		{backends: "ee1", storage: "111", expected: "only 1 of the 2"},
 		{backends: "e-1", storage: "111", expected: "only 1 of the 2"},
 		{backends: "e12", storage: "111", expected: "only 1 of the 2"},
-		{backends: "ee1", storage: "111", acceptLoss: true, expected: "admitted"},
+		{backends: "ee1", storage: "111", approvesMerge: true, expected: "admitted"},
 		{backends: "11-", storage: "---", expected: "admitted"},
 		{backends: "112", storage: "111", expected: "admitted"},
 		{backends: "12-", storage: "111", expected: "waiting for another backend server"},
@@ -97,7 +103,7 @@ func TestBackendServerStartsOnlyWithinItsCreation(t *testing.T) {
 			backends, storage := newServers(t, "backend-", test.backends), newServers(t, "storage-", test.storage)
 			for index, started := range slices.Concat(backends, storage) {
 				if (test.backends + test.storage)[index] != '-' {
-					started.start(t, s, backends, storage, test.acceptLoss)
+					started.start(t, s, backends, storage, test.approvesMerge)
 				}
 			}
 			s.Sleep(5 * time.Second)

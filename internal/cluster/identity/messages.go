@@ -11,7 +11,8 @@ import (
 var (
 	getMembership = rpc.NewMethod[rpc.Empty, membership]("identity.get_membership", rpc.LaneInteractive)
 	// create goes to the backend server with the lowest name.
-	create = rpc.NewMethod[rpc.Empty, rpc.Empty]("identity.create", rpc.LaneInteractive)
+	create       = rpc.NewMethod[rpc.Empty, rpc.Empty]("identity.create", rpc.LaneInteractive)
+	approveMerge = rpc.NewMethod[rpc.Empty, rpc.Empty]("identity.approve_merge", rpc.LaneInteractive)
 )
 
 // membership states whether a node holds state of some creation: on its disk, or as a map in its memory.

@@ -1,6 +1,9 @@
 package mapstore
 
-import "tenure/internal/platform/rpc"
+import (
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+)
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:1024
@@ -21,4 +24,12 @@ type readReply struct {
 	Value []byte `msg:",limit=16777216"`
 	Found bool
 	Keys  []string
+}
+
+// Recovery is what 'tenure recover' stores beside the maps. It is pending until a map has accepted its loss (R32).
+type Recovery struct {
+	// Abandoned has the highest version and IDs on any remaining disk.
+	Abandoned clustermap.Position
+	// StorageNames lists the storage servers whose disks remain.
+	StorageNames []string `msg:",limit=65536"`
 }

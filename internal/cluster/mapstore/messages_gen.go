@@ -12,6 +12,94 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Abandoned"
+	o = append(o, 0x82, 0xa9, 0x41, 0x62, 0x61, 0x6e, 0x64, 0x6f, 0x6e, 0x65, 0x64)
+	o, err = z.Abandoned.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Abandoned")
+		return
+	}
+	// string "StorageNames"
+	o = append(o, 0xac, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.StorageNames)))
+	for za0001 := range z.StorageNames {
+		o = msgp.AppendString(o, z.StorageNames[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Abandoned":
+			bts, err = z.Abandoned.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Abandoned")
+				return
+			}
+		case "StorageNames":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StorageNames")
+				return
+			}
+			if zb0002 > 65536 {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.StorageNames) >= int(zb0002) {
+				z.StorageNames = (z.StorageNames)[:zb0002]
+			} else {
+				z.StorageNames = make([]string, zb0002)
+			}
+			for za0001 := range z.StorageNames {
+				z.StorageNames[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "StorageNames", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Recovery) Msgsize() (s int) {
+	s = 1 + 10 + z.Abandoned.Msgsize() + 13 + msgp.ArrayHeaderSize
+	for za0001 := range z.StorageNames {
+		s += msgp.StringPrefixSize + len(z.StorageNames[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *readReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3

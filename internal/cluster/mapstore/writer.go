@@ -172,17 +172,3 @@ func ReadProposedVersion(store backend.Backend) (clustermap.Version, error) {
 	}
 	return parseVersion(path.Base(proposal))
 }
-
-// CommitLoss wins an election under a random candidate ID, and commits the map that gives up the histories abandoned (R32).
-func CommitLoss(runtime sched.Runtime, store backend.Backend, abandoned []clustermap.Position, holders clustermap.VolumeHolders) error {
-	writer, err := Elect(runtime, store, clustermap.IncarnationID(max(1, runtime.Random())), nil)
-	if err != nil {
-		return err
-	} else if writer.GetBase().Version == 0 {
-		return ErrNoMap
-	}
-	draft := clustermap.NewDraft(writer.GetBase())
-	draft.AcceptLoss(abandoned)
-	draft.AdoptVolumes(holders)
-	return writer.Commit(&draft.Map)
-}

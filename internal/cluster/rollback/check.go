@@ -107,7 +107,7 @@ func checkPositions(proposed clustermap.Version, nodes []identity.NodePosition) 
 		if node.Position.Version > proposed {
 			return fmt.Errorf("the backend disks were rolled back: they end at map version %d, and %s has used version %d; mount the current backend disks, "+
 				"or stop every node and restore the storage directories from the same backup. "+
-				"To give up the writes that these disks lack instead, start a metadata server with --accept-loss", proposed, node.Name, node.Position.Version)
+				"If neither is possible, run 'tenure recover'", proposed, node.Name, node.Position.Version)
 		}
 	}
 	return nil
@@ -198,7 +198,7 @@ func checkForeignDisks(classes DiskClasses, disks *identity.Positions) error {
 		return nil
 	}
 	return fmt.Errorf("most storage disks that answer do not belong to the backend disks (another creation of the cluster: %s; another history: %s; no answer: %s); "+
-		"mount the disks that belong together. To give up the writes of another history instead, start a metadata server with --accept-loss",
+		"mount the disks that belong together. If those are lost, run 'tenure recover'",
 		formatNodes(classes.OtherCreation), formatNodes(classes.OtherHistory), identity.FormatNames(disks.SilentNames))
 }
 

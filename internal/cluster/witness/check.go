@@ -33,8 +33,6 @@ type Check struct {
 	MetadataServers, StorageServers []rpc.Peer
 	// RepairDelay is that of PublisherDependencies.
 	RepairDelay time.Duration
-
-	loss lossState
 }
 
 // ConfirmBackend fails unless the disks that hold the map are current. It serves a command that answers from the map alone.

@@ -18,11 +18,15 @@ const expectedCheckerCount = 4
 var errLeftToOthers = errors.New("waiting for another metadata server to confirm that the backend disks are current")
 
 // WaitForCurrentBackend is the start check of a metadata server (R24, R32). On rolled-back disks that server would answer that newer objects are absent,
-// and collection would delete their data. store is the Client, or wraps it. reportDelay receives the reason after each attempt that fails.
-func (c *Check) WaitForCurrentBackend(ctx context.Context, store backend.Backend, reportDelay func(reason error)) error {
+// and collection would delete their data. store is the Client, or wraps it. Each attempt begins with prepare.
+// reportDelay receives the reason after each attempt that fails.
+func (c *Check) WaitForCurrentBackend(ctx context.Context, store backend.Backend, prepare func() error, reportDelay func(reason error)) error {
 	skippedCount := 0
 	for attemptCount := 0; ctx.Err() == nil; attemptCount++ {
-		err := c.checkStart(store, skippedCount)
+		err := prepare()
+		if err == nil {
+			err = c.checkStart(store, skippedCount)
+		}
 		if err == nil {
 			return nil
 		} else if errors.Is(err, errLeftToOthers) {
@@ -44,9 +48,9 @@ func (c *Check) checkStart(store backend.Backend, skippedCount int) (err error) 
 		return fmt.Errorf("waiting for the backend servers: %w", err)
 	}
 	// A running metadata server has compared the positions of the storage disks.
-	if len(positions.Members) == 0 || c.loss.commit != nil {
+	if len(positions.Members) == 0 {
 		// One check suffices for all, and each opens a connection to every storage server. So few start, and then ever more.
-		if c.loss.commit == nil && c.Endpoint.Runtime.Random()%uint64(1+len(c.MetadataServers)) >= expectedCheckerCount<<skippedCount {
+		if c.Endpoint.Runtime.Random()%uint64(1+len(c.MetadataServers)) >= expectedCheckerCount<<skippedCount {
 			return errLeftToOthers
 		}
 		positions.Disks = new(identity.PollPositions(c.Endpoint, c.StorageServers))
@@ -56,9 +60,6 @@ func (c *Check) checkStart(store backend.Backend, skippedCount int) (err error) 
 	}
 	if local.ProposedVersion, err = mapstore.ReadProposedVersion(store); err != nil {
 		return fmt.Errorf("waiting for the backend servers: %w", err)
-	}
-	if c.loss.commit != nil {
-		return c.startAcceptingLoss(local, positions)
 	}
 	if err = c.checkBackend(local, positions); err == nil && c.Client != nil && local.Map != nil {
 		// This reader checks new boots until the server's Publisher has a map.

@@ -41,7 +41,8 @@ func runStartFixture(t *testing.T, run func(f *startFixture)) {
 		f.commitFirstMap(store)
 		f.start = func() {
 			process.Go(func() {
-				f.result = fmt.Sprint("returned ", f.check.WaitForCurrentBackend(t.Context(), store, func(reason error) { f.result = reason.Error() }))
+				prepare := func() error { return nil }
+				f.result = fmt.Sprint("returned ", f.check.WaitForCurrentBackend(t.Context(), store, prepare, func(reason error) { f.result = reason.Error() }))
 			})
 		}
 		run(f)

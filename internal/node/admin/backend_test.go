@@ -58,7 +58,7 @@ func TestStatusReportsADrainedServerThatHasCaughtUpUnderAStaleLayout(t *testing.
 	stale.report.NotReadyReason = stale.backend.DescribeCatchUp()
 	status := f.buildStatus()
 	require.Contains(t, status.FormatProblems(), "their slots have moved in layout 28")
-	require.NotContains(t, status.FormatProblems(), "--accept-loss")
+	require.NotContains(t, status.FormatProblems(), "tenure recover")
 	require.False(t, status.FindNode("backend-4").SafeToStop)
 
 	stale.backend.CaughtUpGroupCount = 0 // A server that was drained while it was down, and whose peers are gone.

@@ -30,7 +30,7 @@ const (
 )
 
 // ownFilePrefixes matches the files that hold no data, and their temporary files.
-var ownFilePrefixes = []string{identityFileName, permitFileName, syncedFileName, witnessFileName, BackupIDFileName, stampFileName}
+var ownFilePrefixes = []string{identityFileName, permitFileName, syncedFileName, witnessFileName, BackupIDFileName, stampFileName, recoveryFileName}
 
 // Errors that Open and Lock report.
 var (

@@ -33,6 +33,8 @@ type Plan struct {
 	Directories []datadir.Description `json:"directories"`
 	// AbsentNames lists the storage and backend servers that have no directory in the new cluster.
 	AbsentNames []string `json:"absent,omitempty"`
+	// IsRecovery means that the directories need not be of one backup, so an absent one is included too, unless it has backend data.
+	IsRecovery bool `json:"is_recovery,omitempty"`
 }
 
 // NewPlan returns a plan with a new cluster ID. Each storage and backend server of settings needs a description of a used disk, or
@@ -160,6 +162,8 @@ func (p *Plan) includesDirectory(directory *Directory) (bool, error) {
 		return true, nil
 	case !directory.Node.Role.IsStateful():
 		return getBaseID(found.ClusterID) == getBaseID(p.ClusterID), nil
+	case slices.Contains(p.AbsentNames, found.Node) && p.IsRecovery:
+		return (directory.Node.Role == config.RoleStorage || !found.Disk.Joined) && found.ClusterID == first.ClusterID, nil
 	case slices.Contains(p.AbsentNames, found.Node): // It may have been unpacked after the plan was made.
 		isOneBackup := !slices.ContainsFunc(p.Directories, func(planned datadir.Description) bool { return planned.BackupID != found.BackupID })
 		return isOneBackup && found.BackupID != "" && found.ClusterID == first.ClusterID, nil

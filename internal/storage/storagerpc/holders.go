@@ -1,6 +1,7 @@
 package storagerpc
 
 import (
+	"fmt"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -22,20 +23,25 @@ type VolumeList struct {
 	IDs []clustermap.VolumeID
 }
 
-// FindVolumeHolders calls ListVolumes on servers. It omits those that do not answer.
-func FindVolumeHolders(endpoint rpc.Endpoint, servers []rpc.Peer) clustermap.VolumeHolders {
+// FindVolumeHolders calls ListVolumes on servers. It fails unless all answer.
+func FindVolumeHolders(endpoint rpc.Endpoint, servers []rpc.Peer) (clustermap.VolumeHolders, error) {
 	lists := make([]VolumeList, len(servers))
-	_ = sched.RunParallel(endpoint.Runtime, len(servers), len(servers), func(index int) error {
-		if list, err := ListVolumes.Call(endpoint, servers[index], listVolumesTimeout, &rpc.Empty{}); err == nil {
-			lists[index] = *list
+	err := sched.RunParallel(endpoint.Runtime, len(servers), max(1, len(servers)), func(index int) error {
+		list, err := ListVolumes.Call(endpoint, servers[index], listVolumesTimeout, &rpc.Empty{})
+		if err != nil {
+			return fmt.Errorf("list the volumes of %s: %w", servers[index].Name, err)
 		}
+		lists[index] = *list
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
 	holders := clustermap.VolumeHolders{}
 	for index, list := range lists {
 		for _, id := range list.IDs {
 			holders[id] = append(holders[id], servers[index].Name)
 		}
 	}
-	return holders
+	return holders, nil
 }

@@ -35,7 +35,7 @@ func (r *replicaSet) runMerges() {
 		case !r.isCaughtUp(membership):
 			err, antiEntropyTime = r.catchUp(membership), runtime.Now()
 		default:
-			err = errors.Join(r.coverExclusion(membership), r.mergeMissedImports(membership), r.acceptUnconfirmedSwitch())
+			err = errors.Join(r.coverExclusion(membership), r.mergeMissedImports(membership))
 			if runtime.Now()-antiEntropyTime >= s.options.AntiEntropyInterval {
 				r.runAntiEntropy(membership)
 				antiEntropyTime = runtime.Now()
@@ -171,6 +171,9 @@ func isOldDisk(stored, latest *backendrpc.Membership, position int) bool {
 // listBlockingDisks returns the names of the members whose disks have never caught up or are known to be old, if they keep
 // the set from catching up. Two such disks may replace the only two that hold an acknowledged write (R24).
 func (r *replicaSet) listBlockingDisks(membership *backendrpc.Membership, current *view) []string {
+	if r.isEmptyRecoverySource(membership) {
+		return []string{r.server.self.Name}
+	}
 	if index := slices.IndexFunc(r.peers[:], r.isSoleNewerDisk); index >= 0 {
 		return []string{r.server.self.Name, r.getOtherPeer(r.peers[index]).name}
 	}
@@ -179,7 +182,7 @@ func (r *replicaSet) listBlockingDisks(membership *backendrpc.Membership, curren
 		heartbeat := remote.getState().heartbeat
 		return heartbeat == nil || heartbeat.Membership.HasCaughtUp
 	})
-	if len(names) <= 1 || r.server.options.AcceptsLoss && hasUsedDisk {
+	if len(names) <= 1 || r.isMergeApproved.Load() && hasUsedDisk {
 		return nil
 	}
 	return names
@@ -190,13 +193,16 @@ func (r *replicaSet) listIncompleteDisks(membership *backendrpc.Membership, curr
 	if len(current.setGroups[r.members]) == 0 {
 		return nil
 	}
-	if !membership.HasCaughtUp || isOldDisk(membership, membership, r.position) || r.isBehindOwnBoot() {
+	isIncomplete := func(stored *backendrpc.Membership, position int) bool {
+		return !stored.HasCaughtUp || isOldDisk(stored, membership, position)
+	}
+	if isIncomplete(membership, r.position) || r.isBehindOwnBoot() {
 		names = append(names, r.server.self.Name)
 	}
 	for _, remote := range r.peers {
 		if heartbeat := remote.getState().heartbeat; heartbeat == nil || r.canSkipPeer(membership, remote) {
 			continue
-		} else if !heartbeat.Membership.HasCaughtUp || isOldDisk(&heartbeat.Membership, membership, remote.position) || r.isPeerBehindOwnBoot(heartbeat) {
+		} else if isIncomplete(&heartbeat.Membership, remote.position) || r.isPeerBehindOwnBoot(heartbeat) {
 			names = append(names, remote.name)
 		}
 	}
@@ -217,9 +223,6 @@ func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 	lineage, err := r.fetchLineages(membership, required...)
 	if err != nil {
 		return err
-	}
-	if r.isAcceptingLoss(membership, current, required) {
-		lineage.Merge(describeLoss(lineage.LossCount+1, membership))
 	}
 	r.pendingLineage.Store(&backendrpc.LineageReply{BootID: bootID, Lineage: *lineage})
 	groups := current.setGroups[r.members]
@@ -253,10 +256,11 @@ func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 	if err := r.extendLineage(lineage); err != nil {
 		return err
 	}
-	if err := r.updateMembership(func(next *backendrpc.Membership) { next.HasCaughtUp, next.IsOld = true, false }); err != nil {
+	if err := r.updateMembership((*backendrpc.Membership).MarkCaughtUp); err != nil {
 		return err
 	}
 	r.caughtUpBootID.Store(bootID)
+	r.isMergeApproved.Store(false)
 	r.notifyLoops()
 	return nil
 }

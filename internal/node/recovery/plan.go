@@ -1,0 +1,150 @@
+package recovery
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tenure/internal/backend/diskstore"
+	"tenure/internal/backend/localstore"
+	"tenure/internal/backend/replication"
+	"tenure/internal/cluster/witness"
+	"tenure/internal/node/config"
+	"tenure/internal/node/datadir"
+	"tenure/internal/node/restore"
+)
+
+// Report describes one stopped directory. At most one of Backend and Storage is set.
+type Report struct {
+	Description datadir.Description `json:"description"`
+	Backend     *BackendDisk        `json:"backend,omitempty"`
+	Storage     *StorageDisk        `json:"storage,omitempty"`
+}
+
+// Plan is a restore.Plan whose backend disks lack writes.
+type Plan struct {
+	restore.Plan
+	Backend *replication.Recovery `json:"backend"`
+	// Losses is the second result of PlanDisks.
+	Losses []string `json:"losses"`
+}
+
+// InspectHost returns a Report of each storage and backend directory of host. It changes no file.
+func InspectHost(host *restore.Host, absentNames []string) (reports []Report, err error) {
+	for _, directory := range host.Directories {
+		if !directory.Node.Role.IsStateful() || slices.Contains(absentNames, directory.Node.Name) {
+			continue
+		}
+		report, err := inspectDirectory(directory)
+		if err != nil {
+			return nil, fmt.Errorf("inspect %s: %w; to continue without it, pass --absent %[1]s", directory.Node.Name, err)
+		}
+		reports = append(reports, report)
+	}
+	return reports, nil
+}
+
+func inspectDirectory(directory *restore.Directory) (Report, error) {
+	report, name := Report{Description: directory.Description}, directory.Node.Name
+	if directory.Node.Role == config.RoleStorage {
+		observations, _ := witness.LoadObservations(directory.GetWitnessStore()) // The server disregards an unreadable record too.
+		report.Storage = &StorageDisk{Name: name, Position: directory.Description.Disk.GetPosition(), Observations: observations}
+		return report, nil
+	}
+	report.Backend = &BackendDisk{DiskReport: replication.DiskReport{Name: name}}
+	err := diskstore.ReadStopped(directory.ContentPath, func(store localstore.Reader) (err error) {
+		report.Backend, err = ReadBackendDisk(store, name)
+		return err
+	})
+	return report, err
+}
+
+func getReportPath(directory, name string) string {
+	return filepath.Join(directory, name+".recovery.json")
+}
+
+// WriteReports writes one file for each report into directory.
+func WriteReports(directory string, reports []Report) (err error) {
+	for _, report := range reports {
+		err = errors.Join(err, restore.WriteDocument(getReportPath(directory, report.Description.Node), report))
+	}
+	return err
+}
+
+// ReadReports returns the reports that directory has for the nodes of settings.
+func ReadReports(directory string, settings *config.Config) (reports []Report, err error) {
+	if _, err := os.Stat(directory); err != nil {
+		return nil, fmt.Errorf("%w; inspect every host first", err)
+	}
+	for _, node := range settings.Nodes {
+		var report Report
+		if err := restore.ReadDocument(getReportPath(directory, node.Name), &report); err == nil {
+			reports = append(reports, report)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return reports, nil
+}
+
+// ListDescriptions returns the Description of each of reports.
+func ListDescriptions(reports []Report) (descriptions []datadir.Description) {
+	for _, report := range reports {
+		descriptions = append(descriptions, report.Description)
+	}
+	return descriptions
+}
+
+// NewPlan returns a plan with a new cluster ID. Each storage and backend server of settings needs a report of a used disk, or must be in absentNames.
+func NewPlan(settings *config.Config, reports []Report, absentNames []string) (*Plan, error) {
+	directories, err := restore.NewPlan(settings, ListDescriptions(reports), absentNames)
+	if err != nil {
+		return nil, err
+	}
+	var backendDisks []*BackendDisk
+	var storageDisks []*StorageDisk
+	for _, report := range reports {
+		switch {
+		case slices.Contains(absentNames, report.Description.Node):
+		case report.Backend != nil:
+			backendDisks = append(backendDisks, report.Backend)
+		case report.Storage != nil:
+			storageDisks = append(storageDisks, report.Storage)
+		}
+	}
+	plan := &Plan{Plan: *directories}
+	plan.IsRecovery = true
+	plan.Backend, plan.Losses, err = PlanDisks(backendDisks, storageDisks, absentNames)
+	return plan, err
+}
+
+// Apply is restore.Host.Apply for plan.
+func (p *Plan) Apply(host *restore.Host) error {
+	return host.Apply(&p.Plan, func(directory *restore.Directory) error {
+		if !p.Backend.HasSource(directory.Node.Name) {
+			return nil
+		}
+		encoded, err := json.Marshal(p.Backend)
+		if err != nil {
+			return err
+		}
+		return directory.SaveRecovery(encoded)
+	})
+}
+
+// LoadPending returns the part of a plan that the backend server of directory has yet to apply, or nil.
+func LoadPending(directory *datadir.Directory) (*replication.Recovery, error) {
+	encoded, err := directory.LoadRecovery()
+	if err != nil || encoded == nil {
+		return nil, err
+	}
+	pending := new(replication.Recovery)
+	if err := json.Unmarshal(encoded, pending); err != nil || pending.Layout == nil {
+		return nil, errors.Join(errors.New("the stored plan of 'tenure recover' is invalid; repeat that command"), err)
+	}
+	return pending, nil
+}
