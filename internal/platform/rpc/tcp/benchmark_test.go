@@ -19,7 +19,7 @@ func getCPUNanoseconds() int64 {
 // BenchmarkCall measures blocking calls with a 200-byte message and a small reply. CPU time covers both ends.
 func BenchmarkCall(b *testing.B) {
 	for _, useTLS := range []bool{false, true} {
-		for _, load := range []struct{ attachmentBytes, callerCount int }{{0, 1}, {0, 16}, {0, 256}, {8 << 10, 64}, {1 << 20, 4}} {
+		for _, load := range []struct{ attachmentBytes, callerCount int }{{0, 1}, {0, 16}, {0, 256}, {8 << 10, 64}, {64 << 10, 8}, {256 << 10, 4}, {1 << 20, 4}} {
 			b.Run(fmt.Sprintf("tls=%t/attachment=%d/callers=%d", useTLS, load.attachmentBytes, load.callerCount), func(b *testing.B) {
 				option := func(*Options) {}
 				if useTLS {
