@@ -115,7 +115,7 @@ func listOperations(name object.Name) map[string]func(*api.Request) error {
 			return getError(r.UploadPartCopy(&object.PartCopyInput{Write: write, Source: source}))
 		},
 		"CompleteUpload": func(r *api.Request) error { return getError(r.CompleteUpload(&object.CompleteInput{Write: write})) },
-		"AbortUpload":    func(r *api.Request) error { return r.AbortUpload(new(write), "upload") },
+		"AbortUpload":    func(r *api.Request) error { return r.AbortUpload(new(write), "") },
 		"ListParts": func(r *api.Request) error {
 			_, _, _, err := r.ListParts(name, "upload", 0, 1) //nolint:dogsled // Only the refusal matters.
 			return err
@@ -220,4 +220,11 @@ func TestSmallRequestsAllocateNothing(t *testing.T) {
 	}))
 	require.NoError(t, errors.Join(failures[:5]...))
 	require.ErrorIs(t, failures[5], object.ErrNoSuchKey)
+}
+
+func TestEmptyUploadIDDoesNotReachTheStore(t *testing.T) {
+	service, _ := newService()
+	for _, name := range []string{"UploadPart", "UploadPartCopy", "CompleteUpload", "AbortUpload"} {
+		require.ErrorIs(t, listOperations(granted)[name](authenticate(t, service)), object.ErrNoSuchUpload, name)
+	}
 }
