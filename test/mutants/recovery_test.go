@@ -18,6 +18,6 @@ func init() {
 	register("TestRecoveryNeedsEveryServerOfTheNewestLayout", newMutant(32, "a recovery omits a server that has slots", plan,
 		"newest.CountSlots(index) > 0 &&", "newest.CountSlots(index) < 0 &&"))
 	register("TestRecoveryRefusesDisksOfTwoHistories", newMutant(32, "a recovery merges two histories", plan, "&& report.HasDivergedFrom(peer)", "&& false"))
-	register("TestMergeIsApprovedForOneCatchUp", newMutant(24, "a server that has caught up stores the approval of a merge", "backend/replication/exclusion.go",
-		"!set.isCaughtUp(set.membership.Load()) && !set.isMergeApproved", "!set.isMergeApproved"))
+	register("TestMergeIsApprovedForOneCatchUp", newMutant(24, "two empty disks merge without an operator", "backend/replication/catchup.go",
+		"r.isMergeApproved.Load() && hasUsedDisk", "hasUsedDisk"))
 }
