@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check.sh [quick|full] [log|map|move|quorum|retention|shard|witness]...   (default: quick, all models)
+# Usage: check.sh [quick|full] [log|map|move|quorum|retention|rollback|shard|witness]...   (default: quick, all models)
 #
 # quick checks small bounds in under two minutes; full adds the large bounds.
 # Prints one line per case. Exits with 1 if any result differs from the expected
@@ -119,6 +119,23 @@ check_move() {
 	done
 }
 
+check_rollback() {
+	check_case rollback pass LAST_BOOT_ID=2
+	check_large_case rollback pass
+	check_large_case rollback pass LAST_BOOT_ID=2 WRONG_OPERATOR
+	check_large_case rollback pass LAST_BOOT_ID=2 WITNESS_COUNT=4
+	local mutant
+	for mutant in EXEMPT_UNTIL_RECORDED COMMIT_AWAITS_MINORITY CHECK_AWAITS_MINORITY MEMBER_CONFIRMS_ANY_BOOT WAIVER_OUTLIVES_BOOT \
+		RECORDS_READ_BEFORE_BOOT NO_CALL_AFTER_RECORDS; do
+		check_case rollback holds_acknowledged_writes "MUTANT_$mutant" LAST_BOOT_ID=2
+	done
+	check_case rollback obeys_every_answer MUTANT_WAIVER_OVERRIDES_ANSWER WRONG_OPERATOR LAST_BOOT_ID=2
+	# Faults that R32 does not cover.
+	for mutant in COMMIT_TIMEOUT SILENT_WITNESSES_SHARE_A_HOST WITNESS_ROLLED_BACK; do
+		check_case rollback holds_acknowledged_writes "PROBE_$mutant" LAST_BOOT_ID=2
+	done
+}
+
 check_shard() {
 	check_case shard pass BATCH_COUNT=3
 	check_large_case shard pass
@@ -157,12 +174,12 @@ check_witness() {
 	check_case witness is_batch_replayed MUTANT_FENCE_GET_BEFORE_ROUND
 }
 
-(($# > 0)) || set -- log map move quorum retention shard witness
+(($# > 0)) || set -- log map move quorum retention rollback shard witness
 for model in "$@"; do
 	case $model in
-	log | map | move | quorum | retention | shard | witness) "check_$model" ;;
+	log | map | move | quorum | retention | rollback | shard | witness) "check_$model" ;;
 	*)
-		echo "unknown model '$model': expected log, map, move, quorum, retention, shard or witness" >&2
+		echo "unknown model '$model': expected log, map, move, quorum, retention, rollback, shard or witness" >&2
 		exit 2
 		;;
 	esac
