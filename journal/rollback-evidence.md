@@ -24,3 +24,27 @@ A waived witness leaves its list. It does not count as an answer: with five sile
 
 A first design checked only the map's replica set at a start under a waiver. The client takes any boot of a set of which it has no observation, and only the silent witnesses may have one. So another set could have returned to snapshots after the waiver.
 Sending every first use of a set to the witnesses would close that too, but would stop new sets while most witnesses are down. Such a start now forms a quorum in every set instead.
+
+## The model
+
+`spec/rollback.pml` has two metadata servers, the witnesses, and one replica set that may restart on any snapshot. Eight weakened rules each have a counterexample, among them the exemption of bug 15, a waiver that outlives its boot, and records that are read before the boot is known.
+Three probes show the limits: a commit that stops waiting for the witnesses, silent witnesses that share a host, and a witness that is rolled back too.
+It omits map positions, the two lists of witnesses, and further replica sets; directed tests and mutants cover those.
+
+A first version called the witnesses one step at a time, and waived any subset. It had 14 million states with one restart. Records only grow, so one step for all witnesses is the worst case, and they are symmetric. That left 717,165 states.
+The model was written after the code that it describes, and found no mistake in it.
+
+## The simulation
+
+It now calls `role.WaitForCurrentBackend`, also on the hostile backend, where only positions are compared. The gateway's check and the loop that leaves an abandoned history moved from `node` into `role`, so it runs those too.
+It still starts backend servers without the check of a move's source, which the tests of `internal/backend` cover.
+
+## A returning witness
+
+A witness that starts reads every replica set, and compares the lineages with the record that its disk had. It reports only once a controller has run on those disks: before that the metadata servers refuse them, and the current ones can still be mounted.
+
+| Option | Verdict |
+|---|---|
+| Stop the cluster | It has acknowledged writes on the snapshots since, so no choice of disks has everything. An outage would repair nothing |
+| Keep the report on disk | It would need a command of its own to clear it. The log line and the alert outlast the process |
+| **Report until the process restarts** | Chosen. A crash between the first new record and the comparison, which both follow the first map, loses the report |

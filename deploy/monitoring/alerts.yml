@@ -56,6 +56,10 @@ groups:
         expr: increase(tenure_storage_lost_records_total[1h]) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} found records that are invalid in both copies."}
+      - alert: TenureWritesLost
+        expr: tenure_storage_witnessed_writes_lost == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has witnessed writes that the backend lacks."}
       - alert: TenureDiskErrors
         expr: >-
           increase(tenure_storage_disk_errors_total[15m]) > 0

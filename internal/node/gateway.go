@@ -73,7 +73,6 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 	}
 	options.Domain, options.Region, options.ProxyTerminatesTLS, options.AccessLog = settings.Domain, settings.Region, settings.ProxyTerminatesTLS, gateway.accessLog
 	roleOptions := p.Options
-	roleOptions.Watcher.CheckFirstMap = p.newWitnessCheck().CheckFirstMap
 	roleOptions.API.RootAccessKeyID, roleOptions.API.RootSecretKey = settings.AccessKey, settings.SecretKey
 	roleOptions.API.ClusterSecret = []byte(p.settings.Cluster.Secret)
 	gateway.Gateway = role.StartGateway(ctx, p.Environment, roleOptions)

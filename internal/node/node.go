@@ -168,6 +168,9 @@ func (p *process) handleProbes(running service) {
 			report.Traffic = gateway.traffic.getWindow()
 		} else if storage, ok := getStartedService(running).(*storageService); ok {
 			report.LostRecordCount = storage.Server.GetStatistics().LostRecordCount
+			if loss := storage.LossCheck.GetLoss(); loss != nil {
+				report.LostWritesReason = loss.Error()
+			}
 		}
 		return report
 	})
@@ -175,9 +178,6 @@ func (p *process) handleProbes(running service) {
 
 func (p *process) startService(ctx context.Context) (service, error) {
 	p.fitDataMemory()
-	if p.self.Role == config.RoleGateway || p.self.Role == config.RoleStorage {
-		p.newWitnessCheck().StartFollowing(ctx)
-	}
 	switch p.self.Role {
 	case config.RoleGateway:
 		return p.startGateway(ctx)

@@ -172,11 +172,12 @@ func (c *cluster) startRole(n *node) (err error) {
 	if environment.Backend, environment.BackendHints, err = c.connectBackend(process); err != nil {
 		return err
 	}
-	if c.hostile == nil {
-		c.connectWitnesses(n, &environment)
-	}
+	c.connectWitnesses(n, &environment)
 	switch n.role {
 	case roleMetadata:
+		if err := c.waitForCurrentBackend(ctx, n, environment); err != nil {
+			return err
+		}
 		n.metadata = role.StartMetadata(ctx, environment, options)
 		c.maps.followWatcher(n.name, n.metadata.Watcher)
 	case roleStorage:

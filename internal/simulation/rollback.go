@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -8,15 +10,12 @@ import (
 	"tenure/internal/backend/backendrpc"
 	backendclient "tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/cluster/witness"
 	"tenure/internal/node/role"
+	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/backendmodel"
 )
 
 const backendRollbackName = "rollback of all backend disks"
-
-// witnessRetryInterval is the delay before a starting metadata server compares the backend with the witnesses again.
-const witnessRetryInterval = 100 * time.Millisecond
 
 func init() {
 	registerFaultKinds(faultKind{backendRollbackName, []roleName{roleBackend}, false, (*cluster).rollBackBackend})
@@ -32,24 +31,42 @@ func (m *memoryWitnessStore) SaveWitnessRecord(encoded []byte) error {
 	return nil
 }
 
-// connectWitnesses blocks a metadata server for as long as a witness vetoes the backend, so a false veto fails the run (R32).
+// connectWitnesses gives n what the checks of R32 need. A hostile backend has no lineages, so only its map versions are compared.
 func (c *cluster) connectWitnesses(n *node, environment *role.Environment) {
-	client, _ := backendmodel.Unwrap(environment.Backend).(*backendclient.Client)
-	environment.BackendClient, environment.WitnessStore = client, &n.witnessStore
-	check := &witness.Check{Endpoint: environment.Endpoint, Client: client, Name: environment.Node.Name, RepairDelay: c.scenario.Options.Controller.RepairDelay}
-	for n.role == roleMetadata {
-		check.StorageServers = nil // As in a configuration file, whose addresses may be newer than the map's.
-		for _, server := range c.listNodes(roleStorage) {
-			check.StorageServers = append(check.StorageServers, server.getPeer())
-		}
-		environment.StorageServers = check.StorageServers
-		if role.CompleteRecovery(*environment) == nil && check.ConfirmBackend() == nil {
-			break
-		}
-		client.ForgetObservations()
-		environment.Endpoint.Runtime.Sleep(witnessRetryInterval)
+	environment.MetadataServers, environment.StorageServers = c.listOtherPeers(n, roleMetadata), c.listOtherPeers(n, roleStorage)
+	if c.hostile == nil {
+		n.backendClient, _ = backendmodel.Unwrap(environment.Backend).(*backendclient.Client)
+		environment.BackendClient, environment.WitnessStore = n.backendClient, &n.witnessStore
 	}
-	n.backendClient = client
+}
+
+// listOtherPeers returns what the configuration file of n has now.
+func (c *cluster) listOtherPeers(n *node, listedRole roleName) (peers []rpc.Peer) {
+	for _, other := range c.nodes {
+		if other.role == listedRole && other.name != n.name {
+			peers = append(peers, other.getPeer())
+		}
+	}
+	return peers
+}
+
+// waitForCurrentBackend runs the start check of a metadata server, so a false refusal fails the run (R32).
+// After each delay it takes the present addresses, as if the operator had restarted the waiting server with the new file.
+func (c *cluster) waitForCurrentBackend(ctx context.Context, n *node, environment role.Environment) error {
+	return role.WaitForCurrentBackend(ctx, environment, c.scenario.Options, func(reason error) {
+		environment.Logger.Debug("the node cannot start yet", "reason", reason)
+		copy(environment.StorageServers, c.listOtherPeers(n, roleStorage))
+	})
+}
+
+// checkNoLossIsReported fails if a witness takes the backend for rolled back.
+func (c *cluster) checkNoLossIsReported() error {
+	for _, n := range c.listNodes(roleStorage) {
+		if n.storage != nil && n.isRunning() && n.storage.LossCheck.GetLoss() != nil {
+			return fmt.Errorf("%s reports lost writes: %w", n.name, n.storage.LossCheck.GetLoss())
+		}
+	}
+	return nil
 }
 
 // rollBackBackend takes a snapshot of all three backend disks, and mounts it a moment later under the running nodes (R32).

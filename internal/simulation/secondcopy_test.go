@@ -12,7 +12,6 @@ import (
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/storage/record"
 )
 
@@ -373,18 +372,17 @@ func TestReturnedDiskOfAListedServerGivesItsRecordsToThePartner(t *testing.T) {
 }
 
 // Both copies are gone, so no fix can return the object. The status reports the loss.
-func TestObjectOutlastsUnreadCorruptionAndTheLossOfItsOtherDisk(t *testing.T) {
+func TestUnreadCorruptionAndTheLossOfTheOtherDiskAreReported(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runCopyTest(t, 1, 3, func(f *copyFixture) {
 		f.fillStore(5)
 		address, corrupt, replaced := f.locateObject(f.keys[0])
 		corrupt.device.EraseRecord(address)
 		f.replaceDisk(replaced)
 		f.requireAccurateStatus()
-		violation = f.readObject(f.keys[0])
+		require.Error(t, f.readObject(f.keys[0]))
+		require.False(t, f.isStatusHealthy())
 	})
-	knownissue.Check(t, 7, violation)
 }
 
 func TestDrainThatFitsEndsBesideANearlyFullServer(t *testing.T) {

@@ -5,6 +5,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -50,7 +51,7 @@ func Run(scenario Scenario, logOutput io.Writer) Result {
 				c.Go(c.runBackendMoves)
 			}
 			newInjector(c).runFaults()
-			err = clients.checkRecovery()
+			err = cmp.Or(clients.checkRecovery(), c.checkNoLossIsReported())
 		}
 		if err != nil {
 			s.Fail(err)

@@ -35,15 +35,15 @@ Asking every member was rejected, since the calls would grow with the square of 
 
 - The witnesses that recorded the commit are down at the start. They are at most half, or share a host, only if the others were down or took over 250 ms at the commit, or storage has two hosts.
 - Their disks were emptied or rolled back too. With all disks that is a restore.
-- The operator starts with `--accept-loss` while most witnesses are down.
+- The operator waives them.
 
 **Why that cannot be fixed.** The disks that answer are then, byte for byte, those of a cluster that never received the write and has lost one host or one disk. P5 requires that cluster to serve, and no process can tell the two apart.
 Refusing the write instead would make a delete, or a takeover, fail while one of two storage hosts is down. All cases exceed the assumption that one disk at a time is lost or rolled back.
 
-A witness that returns after that start is not compared with the running cluster, unless its map version contradicts it. That could report the loss, but not prevent the wrong answers before it. Bug 271 was another remainder.
+A witness that returns after that start [reports the loss](../rollback-evidence.md#a-returning-witness), which cannot prevent the wrong answers before it. The manual states this as a limit of the fault model. Bug 271 was another remainder.
 
 **Tests.** `TestSnapshotsFromTheLastSecondBeforeAPowerLossAreRefused` and `TestSnapshotsFromJustBeforeTheCreationOfABucketAreRefused` on real processes, `TestWitnessStoresEachCommitBeforeItsAnswerUnlessItsDiskStalls`,
-`TestOnlyTheAnswersOfABatchWaitForItsWitnesses` and `TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots`. `TestSnapshotsAreRefusedWhileTheOnlyWitnessOfAWriteIsDown` shows the remainder, and is expected to fail.
+`TestOnlyTheAnswersOfABatchWaitForItsWitnesses` and `TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots`. `TestOnlyWitnessOfAWriteReportsItsLossWhenItReturns` runs the remainder.
 
 **Cost.** Each answer to a write waits for one more call and sync. These are three alternating runs of 4 s with a first version of the fix, with all servers on three cores that other work shared:
 

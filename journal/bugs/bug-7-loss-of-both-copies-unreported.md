@@ -12,7 +12,7 @@ The records stay damaged (R33), the status reports `volumes_damaged`, and collec
 If the corrupt record lay in a volume that was open at a crash, the scan cannot tell it from a hole. The status then reports it from the first read or `tenure fsck` on.
 
 **Test.** `TestLossOfBothCopiesIsReportedUntilItIsResolved` in internal/simulation. On real processes the status named the loss before any read, and the object still got 503.
-`TestObjectOutlastsUnreadCorruptionAndTheLossOfItsOtherDisk` shows the loss, and is expected to fail.
+`TestUnreadCorruptionAndTheLossOfTheOtherDiskAreReported` requires the error and the report. The loss itself is a [limit of the fault model](../../docs/guarantees.md#beyond-the-fault-model).
 
 **Cost.** Neither server of such a volume is safe to stop until the loss is resolved.
 

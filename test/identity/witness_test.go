@@ -1,7 +1,7 @@
 package identity
 
 import (
-	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,7 +15,6 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/tools/s3client"
 )
 
@@ -84,6 +83,7 @@ func TestMetadataServerThatStartsBeforeMostWitnessesUsesNoOldBackend(t *testing.
 	f.startAllExcept(servers[2])
 	f.waitUntilReady(f.GetProcesses(config.RoleMetadata)[0])
 	f.requireObjects()
+	require.Nil(t, f.GetAdminClient().ReadStatus().FindProblem(admin.KindWritesLost))
 }
 
 func TestSnapshotsFromJustBeforeTheCreationOfABucketAreRefused(t *testing.T) {
@@ -99,8 +99,25 @@ func TestSnapshotsFromJustBeforeTheCreationOfABucketAreRefused(t *testing.T) {
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
 }
 
+// requireLostWritesReport starts witness, and waits until the status, its log and its metric report the writes that the running history lacks.
+func (f *fixture) requireLostWritesReport(witness *localcluster.Process) {
+	f.t.Helper()
+	require.NoError(f.t, witness.Start())
+	f.waitForProblem(admin.KindWritesLost, "according to "+witness.Name)
+	f.waitUntil("the log reports the loss", func() (bool, any) { return containsLogLine(witness, "acknowledged writes may be lost") })
+	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, "http://"+witness.MonitoringAddress+"/metrics", nil)
+	require.NoError(f.t, err)
+	request.SetBasicAuth("admin", f.Config.Monitoring.Password)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(f.t, err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(f.t, err)
+	require.Regexp(f.t, `(?m)^tenure_storage_witnessed_writes_lost\S* 1$`, string(metrics))
+}
+
 // The disks that start are those of a cluster that never got the delete, and has lost one host. That cluster must serve.
-func TestSnapshotsAreRefusedWhileTheOnlyWitnessOfAWriteIsDown(t *testing.T) {
+func TestOnlyWitnessOfAWriteReportsItsLossWhenItReturns(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 2})
 	servers := f.GetProcesses(config.RoleStorage)
@@ -111,11 +128,8 @@ func TestSnapshotsAreRefusedWhileTheOnlyWitnessOfAWriteIsDown(t *testing.T) {
 	mountSnapshots()
 	f.startAllExcept(servers[1])
 	f.waitUntilReady(f.GetProcesses(config.RoleMetadata)[0])
-	var violation error
-	if f.sendRequest(s3client.Request{Method: http.MethodHead, Key: f.keys[0]}).Status == http.StatusOK {
-		violation = errors.New("an object exists again after its acknowledged delete")
-	}
-	knownissue.Check(t, 15, violation)
+	require.Nil(t, f.GetAdminClient().ReadStatus().FindProblem(admin.KindWritesLost))
+	f.requireLostWritesReport(servers[1])
 }
 
 // The drain would end the replica set that the witnesses' records name.
@@ -210,16 +224,12 @@ func TestMetadataServerAsksAWitnessThatReturnedAfterItsRepair(t *testing.T) {
 }
 
 // The disks that start are those of a cluster that has repaired one server, and then lost one host. That cluster must serve.
-func TestSnapshotsAreRefusedWhileARepairedWitnessOfAWriteIsDown(t *testing.T) {
+func TestRepairedWitnessOfAWriteReportsItsLossWhenItReturns(t *testing.T) {
 	t.Parallel()
 	f := rollBackAfterARepairedServerReturns(t)
 	f.startAllExcept(f.GetProcesses(config.RoleStorage)[1:]...)
 	f.waitUntilReady(f.GetProcesses(config.RoleMetadata)[0])
-	var violation error
-	if f.sendRequest(s3client.Request{Method: http.MethodHead, Key: f.keys[len(f.keys)-1]}).Status == http.StatusNotFound {
-		violation = errors.New("an acknowledged object is absent")
-	}
-	knownissue.Report(t, 15, violation)
+	f.requireLostWritesReport(f.GetProcesses(config.RoleStorage)[1])
 }
 
 // After repair_delay is raised, three dead servers without volumes are witnesses again. They return, and the other two witnesses are then down.

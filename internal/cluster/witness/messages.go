@@ -1,7 +1,7 @@
 // Package witness keeps the observations of backend clients beyond the life of a process (R32).
 //
 // Each metadata server exchanges its observations with a few storage servers, the witnesses, which keep them on their disks.
-// A starting metadata server adopts those of half of the witnesses, or of a running metadata server. So any witness can veto a backend, but nothing waits for one host.
+// This package also collects those records when a node starts or meets a new backend boot. Package rollback judges them.
 package witness
 
 import (

@@ -52,7 +52,8 @@ type server struct {
 }
 
 // Serve makes a storage server a witness. It disregards a record that it cannot read, since the next exchange replaces that.
-func Serve(dependencies ServerDependencies) {
+// It returns the record of the disk, which must not be modified.
+func Serve(dependencies ServerDependencies) *Record {
 	s := &server{ServerDependencies: dependencies, lock: sched.NewSemaphore(dependencies.Endpoint.Runtime, 1)}
 	saved, err := loadRecord(s.Store)
 	if err != nil {
@@ -67,6 +68,7 @@ func Serve(dependencies ServerDependencies) {
 		return &record, nil
 	})
 	exchange.Handle(s.Endpoint, s.handleExchange)
+	return saved
 }
 
 func loadRecord(store Store) (*Record, error) {

@@ -39,6 +39,7 @@ func (s *Status) addProblems(source *snapshot) {
 	s.addShardProblems()
 	s.addStorageImpact(source.current)
 	s.addLossProblem()
+	s.addLostWriteProblems(source.nodes)
 	s.addNodeProblems()
 	s.addIdentityProblems(source)
 	s.addLinkProblems()

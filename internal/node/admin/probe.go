@@ -33,6 +33,8 @@ type NodeReport struct {
 	Settings map[string]string
 	// LostRecordCount counts the records that a storage server has found invalid in both copies since it started.
 	LostRecordCount uint64
+	// LostWritesReason is empty unless a storage server had witnessed writes, before it started, that the running history lacks.
+	LostWritesReason string
 	// Traffic is empty except on a gateway.
 	Traffic TrafficWindow
 }

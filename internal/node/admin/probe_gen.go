@@ -89,9 +89,9 @@ func (z BucketLookups) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "Name"
-	o = append(o, 0x88, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x89, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -124,6 +124,9 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "LostRecordCount"
 	o = append(o, 0xaf, 0x4c, 0x6f, 0x73, 0x74, 0x52, 0x65, 0x63, 0x6f, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.LostRecordCount)
+	// string "LostWritesReason"
+	o = append(o, 0xb0, 0x4c, 0x6f, 0x73, 0x74, 0x57, 0x72, 0x69, 0x74, 0x65, 0x73, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
+	o = msgp.AppendString(o, z.LostWritesReason)
 	// string "Traffic"
 	o = append(o, 0xa7, 0x54, 0x72, 0x61, 0x66, 0x66, 0x69, 0x63)
 	o, err = z.Traffic.MarshalMsg(o)
@@ -274,6 +277,12 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LostRecordCount")
 				return
 			}
+		case "LostWritesReason":
+			z.LostWritesReason, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostWritesReason")
+				return
+			}
 		case "Traffic":
 			bts, err = z.Traffic.UnmarshalMsg(bts)
 			if err != nil {
@@ -305,7 +314,7 @@ func (z *NodeReport) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0002) + msgp.StringPrefixSize + len(za0003)
 		}
 	}
-	s += 16 + msgp.Uint64Size + 8 + z.Traffic.Msgsize()
+	s += 16 + msgp.Uint64Size + 17 + msgp.StringPrefixSize + len(z.LostWritesReason) + 8 + z.Traffic.Msgsize()
 	return
 }
 

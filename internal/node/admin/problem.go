@@ -41,6 +41,7 @@ var (
 	KindVolumesUnavailable = newProblemKind(CategoryImpact, "volumes_unavailable")
 	KindVolumesDamaged     = newProblemKind(CategoryImpact, "volumes_damaged")
 	KindVolumesLost        = newProblemKind(CategoryImpact, "volumes_lost")
+	KindWritesLost         = newProblemKind(CategoryImpact, "writes_lost")
 	KindWritesUnavailable  = newProblemKind(CategoryImpact, "writes_unavailable")
 	KindOverloaded         = newProblemKind(CategoryImpact, "overloaded")
 	KindRequestsRefused    = newProblemKind(CategoryImpact, "requests_refused")

@@ -112,6 +112,9 @@ func getWatcherOptions(environment Environment, options Options) mapstore.Option
 
 // startRelayingFollower is StartFollower for a role that can work while only the metadata servers reach the backend.
 func startRelayingFollower(ctx context.Context, environment Environment, options Options) Follower {
+	if environment.BackendClient != nil {
+		NewHistoryCheck(environment, options).StartFollowing(ctx)
+	}
 	return newFollower(environment, mapstore.NewRelayingWatcher(ctx, environment.Endpoint, environment.Backend, getWatcherOptions(environment, options), environment.Logger), options)
 }
 
@@ -199,6 +202,8 @@ type Storage struct {
 	Follower
 	Server       *storage.Server
 	Registration *controllerclient.StorageRegistration
+	// LossCheck is nil without Environment.WitnessStore.
+	LossCheck *witness.LossCheck
 }
 
 // StartStorage starts a storage server on disk, which runs until ctx is canceled.
@@ -210,13 +215,14 @@ func StartStorage(ctx context.Context, environment Environment, disk storage.Dis
 		environment.BackendClient.GetDirectory().ServeHints()
 	}
 	if environment.WitnessStore != nil {
-		witness.Serve(witness.ServerDependencies{
+		dependencies := witness.ServerDependencies{
 			Endpoint: environment.Endpoint, Watcher: started.Watcher, Store: environment.WitnessStore, BootID: bootID, Logger: environment.Logger,
 			GetDiskPosition: func() clustermap.Position {
 				recorded := diskIdentity.GetDisk()
 				return recorded.GetPosition()
 			},
-		})
+		}
+		started.LossCheck = witness.StartLossCheck(ctx, dependencies, environment.BackendClient, witness.Serve(dependencies))
 		witness.StartAnnouncing(ctx, environment.Endpoint, started.Watcher, environment.Node.GetPeer(), diskIdentity)
 	}
 	started.Server = storage.Start(ctx, storage.Dependencies{
@@ -241,6 +247,9 @@ type Gateway struct {
 
 // StartGateway starts a gateway, which runs until ctx is canceled.
 func StartGateway(ctx context.Context, environment Environment, options Options) *Gateway {
+	if environment.BackendClient != nil {
+		options.Watcher.CheckFirstMap = NewHistoryCheck(environment, options).CheckFirstMap
+	}
 	started := &Gateway{Follower: startRelayingFollower(ctx, environment, options)}
 	options.Extent.LeaseHolderName = environment.Node.Name
 	started.Data = extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger)

@@ -61,3 +61,14 @@ func (c *Client) ApplyWaiver(waiver *Waiver) (err error) {
 	}
 	return err
 }
+
+// addLostWriteProblems reports each witness that has returned with writes which the running history lacks.
+func (s *Status) addLostWriteProblems(nodes []nodeSnapshot) {
+	for _, node := range nodes {
+		if node.report != nil && node.report.LostWritesReason != "" {
+			s.addProblem(KindWritesLost, []string{node.Name}, "acknowledged writes may be lost, according to %s: %s; run 'tenure fsck', "+
+				"and repeat the writes and deletes that followed the snapshots. This report ends when %[1]s restarts on a disk that the cluster admits",
+				node.Name, node.report.LostWritesReason)
+		}
+	}
+}
