@@ -90,8 +90,11 @@ func (c *client) prepareRacingWrite(race *putRace, body *payload) racingWrite {
 // uploadSinglePart creates an upload whose only part is body, outside the history, and returns its completion.
 func (c *client) uploadSinglePart(write object.Write, body *payload) (object.CompleteInput, error) {
 	completion := object.CompleteInput{Write: write, Parts: []object.CompletedPart{{Number: 1, ETag: object.ETag{Digest: body.digest}.String()}}}
-	err := c.sendUnrecorded(func(gateway *role.Gateway) (err error) {
-		completion.UploadID, err = gateway.Store.CreateUpload(new(write), object.Attributes{})
+	err := c.sendUnrecorded(func(gateway *role.Gateway) error {
+		uploadID, err := gateway.Store.CreateUpload(new(write), object.Attributes{})
+		if err == nil { // An abandoned attempt may fail after a later one has succeeded.
+			completion.UploadID = uploadID
+		}
 		return err
 	})
 	if err == nil {
