@@ -23,7 +23,7 @@ func runAfterPowerLoss(t *testing.T, run func(c *cluster)) {
 	scenario.Options.Controller.ShardCount = 2
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		c := startCluster(s, scenario, slog.New(slog.DiscardHandler))
-		c.waitForFormation()
+		require.NoError(t, c.waitForFormation())
 		c.listNodes(roleStorage)[0].process.Crash()
 		c.Sleep(5 * time.Second)
 		snapshot := c.takeBackendSnapshot()

@@ -44,6 +44,11 @@ func newEvidence(hosts, answeringNames string) *Evidence {
 	return evidence
 }
 
+// newMemberRecord returns the record of a metadata server that has used the boots 2 and 4, beside boot 6.
+func newMemberRecord(source Source) Record {
+	return Record{Source: source, Observations: []backendrpc.Observation{newObservation(backendrpc.BootIDs{2, 4, 6}, 1)}}
+}
+
 func newLocal(replicas ...backendclient.ReplicaState) *Local {
 	local := &Local{Map: &clustermap.Map{}}
 	local.SetReplicas(replicas...)
@@ -62,7 +67,7 @@ func TestStartNeedsHalfOfTheWitnessesUnlessTheSilentOnesShareAHost(t *testing.T)
 	} {
 		evidence := newEvidence((test.silentHosts + "vwxyz")[:test.witnessCount], "01234"[len(test.silentHosts):test.witnessCount])
 		if test.hasMetadataServer {
-			evidence.Records = append(evidence.Records, Record{Source: SourceVerifier, Observations: []backendrpc.Observation{newObservation(backendrpc.BootIDs{2, 4, 6}, 1)}})
+			evidence.Records = append(evidence.Records, newMemberRecord(SourceVerifier))
 		}
 		assert.Equal(t, test.mayStart, CheckHistory(newLocal(newReplica(0, 2, 1), newReplica(1, 4, 1)), evidence).Err == nil, "%+v", test)
 	}
@@ -82,7 +87,7 @@ func TestRunningMetadataServerConfirmsOnlyTheBootsThatItHasUsed(t *testing.T) {
 		{backendrpc.BootIDs{2, 4, 0}, SourceOther, KindUnconfirmed},
 	} {
 		local, evidence := newLocal(), newEvidence("abc", "")
-		evidence.Records = []Record{{Source: test.source, Observations: []backendrpc.Observation{newObservation(backendrpc.BootIDs{2, 4, 6}, 1)}}}
+		evidence.Records = []Record{newMemberRecord(test.source)}
 		for position, bootID := range test.bootIDs {
 			if bootID != 0 {
 				local.Replicas = append(local.Replicas, newReplica(position, bootID, 1))
@@ -96,7 +101,7 @@ func TestGatewayNeedsAMetadataServerBesideTheWitnesses(t *testing.T) {
 	local, evidence := newLocal(newReplica(0, 8, 1)), newEvidence("abc", "012")
 	local.NeedsMetadataServer = true
 	require.ErrorIs(t, CheckHistory(local, evidence).Err, errNoMetadataServer)
-	evidence.Records = append(evidence.Records, Record{Source: SourceVerifier, Observations: []backendrpc.Observation{newObservation(backendrpc.BootIDs{2, 4, 6}, 1)}})
+	evidence.Records = append(evidence.Records, newMemberRecord(SourceVerifier))
 	require.NoError(t, CheckHistory(local, evidence).Err)
 }
 

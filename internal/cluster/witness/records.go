@@ -45,7 +45,8 @@ func (p *Publisher) VerifyBackend() error {
 	return cmp.Or(err, verdict.Err)
 }
 
-// collectEvidence adds the confirmations of other members if too few witnesses answer. The witnesses may have new addresses, in a map that only a new boot can return.
+// collectEvidence adds the confirmations of other members if too few witnesses answer.
+// The witnesses may have new addresses, in a map that only a new boot can return.
 func (p *Publisher) collectEvidence(current *clustermap.Map) *rollback.Evidence {
 	members := p.drawOtherMembers(current)
 	evidence := p.collectWitnessRecords(current, members...)
@@ -58,8 +59,8 @@ func (p *Publisher) collectEvidence(current *clustermap.Map) *rollback.Evidence 
 	return evidence
 }
 
-// collectWitnessRecords returns the records on the witnesses' disks and those of members, once all calls have ended: the first to answer may be rolled back too.
-// An exchange does not return those of a witness that has restarted, and that cannot register while the backend is down.
+// collectWitnessRecords returns the records on the witnesses' disks and those of members, once all calls have ended: the first to answer
+// may be rolled back too. An exchange does not return those of a witness that has restarted, and that cannot register while the backend is down.
 func (p *Publisher) collectWitnessRecords(current *clustermap.Map, members ...rpc.Peer) *rollback.Evidence {
 	listed := p.getWitnessList(current)
 	witnesses := slices.Concat(listed.peers, p.listOtherAddresses(listed.peers))

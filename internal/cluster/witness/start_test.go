@@ -67,7 +67,8 @@ func (f *startFixture) commitMap() {
 // startStorage starts a server whose disk records version in the current term, or is empty if version is 0.
 func (f *startFixture) startStorage(index int, version clustermap.Version) {
 	disk := storagetest.NewDevice(0)
-	require.NoError(f.t, disk.SaveDisk(identity.Disk{Joined: version != 0, CreationID: f.latest.CreationID, MapVersion: version, TermID: f.latest.GetPosition().TermID}))
+	recorded := identity.Disk{Joined: version != 0, CreationID: f.latest.CreationID, MapVersion: version, TermID: f.latest.GetPosition().TermID}
+	require.NoError(f.t, disk.SaveDisk(recorded))
 	identity.ServeDisk(f.StartProcess(fmt.Sprint("storage-", index)).GetEndpoint(), disk)
 }
 
