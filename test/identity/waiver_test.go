@@ -118,3 +118,19 @@ func TestWaiverOverridesNoWitnessThatReturns(t *testing.T) {
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
 	f.requireNoWrongAnswer()
 }
+
+// The metadata server keeps running with the former addresses, in its map and in its configuration.
+func TestWitnessesThatMoveWhileTheBackendIsDownNeedNoWaiver(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1})
+	moved := f.GetProcesses(config.RoleStorage)[1:]
+	for _, process := range slices.Concat(f.GetProcesses(config.RoleBackend), moved) {
+		process.Kill()
+	}
+	f.changePorts(moved...)
+	f.startAllExcept()
+	for _, process := range moved {
+		f.waitUntilReady(process)
+	}
+	f.requireObjects()
+}
