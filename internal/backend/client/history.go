@@ -169,7 +169,8 @@ func (c *Client) verifyBoot(h *setHistory, position int, bootIDs backendrpc.Boot
 	})
 }
 
-// fetchLineage checks the boot at position of bootIDs against its lineage, with checkBoot unless that is nil, and passes the result to its waiters. It never blocks.
+// fetchLineage checks the boot at position of bootIDs against its lineage, with checkBoot unless that is nil, and passes the result to its waiters.
+// It never blocks.
 func (c *Client) fetchLineage(h *setHistory, position int, bootIDs backendrpc.BootIDs, peer rpc.Peer, checkBoot func(*ReplicaState) error) {
 	bootID := bootIDs[position]
 	request := &backendrpc.LineageRequest{Route: backendrpc.PeerRoute{Set: h.set, BootID: bootID}}

@@ -197,7 +197,8 @@ func checkForeignDisks(classes DiskClasses, disks *identity.Positions) error {
 	if foreign := (quorum.Tally{Count: foreignCount, Total: foreignCount + len(classes.Compatible)}); !foreign.IsMajority() {
 		return nil
 	}
-	return fmt.Errorf("most storage disks that answer do not belong to the backend disks (another creation of the cluster: %s; another history: %s; no answer: %s); "+
+	return fmt.Errorf("most storage disks that answer do not belong to the backend disks "+
+		"(another creation of the cluster: %s; another history: %s; no answer: %s); "+
 		"mount the disks that belong together. If those are lost, run 'tenure recover'",
 		formatNodes(classes.OtherCreation), formatNodes(classes.OtherHistory), identity.FormatNames(disks.SilentNames))
 }
