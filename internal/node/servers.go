@@ -95,7 +95,7 @@ func (p *process) startBackend(ctx context.Context, recovery *replication.Recove
 	}
 	options := replication.GetDefaultOptions()
 	options.FetchBytesPerSecond = p.settings.Cluster.RepairRate.GetValue()
-	options.ScrubPeriod = p.settings.Cluster.ScrubPeriod.GetValue()
+	options.ScrubPeriod, options.RepairDelay = p.settings.Cluster.ScrubPeriod.GetValue(), p.settings.Cluster.RepairDelay.GetValue()
 	server, err := replication.Start(ctx, replication.Dependencies{
 		Endpoint: p.Endpoint, Topology: buildTopology(p.settings), Name: p.self.Name, Store: store, Logger: p.Logger, Exit: p.reportFailure,
 		Recovery: recovery, ListWitnessed: p.newWitnessCheck().ListObservations,

@@ -46,10 +46,12 @@ func (c *cluster) startReplica(ctx context.Context, n *node, environment role.En
 			c.Schedule(supervisorDelay, func() { c.startNode(n) })
 		}
 	}
+	options := replication.GetDefaultOptions()
+	options.RepairDelay = c.scenario.Options.Controller.RepairDelay
 	n.replica, err = replication.Start(ctx, replication.Dependencies{
 		Endpoint: environment.Endpoint, Topology: c.topology, Name: n.name, Store: n.replicaDisk.Open(process, diskLatency), Logger: environment.Logger, Exit: exit,
 		Recovery: n.pendingRecovery,
-	}, replication.GetDefaultOptions())
+	}, options)
 	if errors.Is(err, localstore.ErrInjected) {
 		exit(err)
 		return nil

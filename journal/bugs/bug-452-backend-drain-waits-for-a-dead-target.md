@@ -1,4 +1,4 @@
-# Bug 452: the drain of a backend server waits for another dead one (partly open)
+# Bug 452: the drain of a backend server waits for another dead one
 
 **Found by** an independent model, testing the operator's tools.
 
@@ -22,3 +22,8 @@ Two changes were rejected by reading, without a trial. Refusing the drain would 
 
 **Left to try.** Record in the layout that a server is unavailable as a target, so that all coordinators and the status compute the same plan without it.
 That changes the stored layout, moves slots twice after a short outage, and needs the space checks of a drain. It has not been attempted.
+
+## Fix
+
+The layout now records that a target is silent, after 30 s, and the plan avoids it: see [incremental placement](../incremental-backend-placement.md).
+`TestDeadServerIsDrainedWhileAnotherIsDead` requires that the drain ends within its minute, and that the dead server gets its share when it returns.

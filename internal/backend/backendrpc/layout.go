@@ -98,9 +98,9 @@ func (l *Layout) CountSlots(serverIndex int) (slotCount int) {
 	return slotCount
 }
 
-// NewSuccessor returns a copy with the next Version.
+// NewSuccessor returns a copy with the next Version, and without Targets.
 func (l *Layout) NewSuccessor() *Layout {
 	next := *l
-	next.Version, next.Servers = l.Version+1, slices.Clone(l.Servers)
+	next.Version, next.Servers, next.Targets = l.Version+1, slices.Clone(l.Servers), nil
 	return &next
 }

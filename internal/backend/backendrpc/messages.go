@@ -331,6 +331,16 @@ type Slot struct {
 	SourceEpoch uint64
 }
 
+// Availability tells the plan of the moves which servers do not answer.
+type Availability uint8
+
+// The values of Availability, in the order of the length of an outage.
+const (
+	AvailabilityUp     Availability = iota
+	AvailabilitySilent              // No slot moves to a replica set with the server.
+	AvailabilityDown                // Its slots also move away, as in a drain.
+)
+
 // LayoutServer describes one server of a Layout.
 type LayoutServer struct {
 	Name      string
@@ -338,6 +348,8 @@ type LayoutServer struct {
 	Host      string
 	Zone      string
 	IsDrained bool
+	// Availability is recorded by the other servers, and reset by this one.
+	Availability Availability `msg:",omitempty"`
 	// JoinID is drawn when the server is added, and tells it from the one that has its index in another history (R32). It is 0 in the first layout.
 	JoinID uint64
 }
@@ -351,6 +363,8 @@ type Layout struct {
 	// Servers only grows, so an index keeps its meaning.
 	Servers []LayoutServer
 	Slots   [SlotCount]Slot
+	// Targets holds, by slot, the plan that the moves follow. It is empty from a change of Servers until the next move.
+	Targets []ReplicaSet `msg:",omitempty"`
 }
 
 // LayoutRequest describes the Layout that the caller has.

@@ -88,6 +88,34 @@ func (z *AcceptLossRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Availability) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Availability) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Availability(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Availability) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Boot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -1919,34 +1947,58 @@ func (z *Heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Layout) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Fingerprint"
-	o = append(o, 0x85, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
-	o = msgp.AppendUint64(o, z.Fingerprint)
-	// string "Version"
-	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.Version)
-	// string "Model"
-	o = append(o, 0xa5, 0x4d, 0x6f, 0x64, 0x65, 0x6c)
-	o = msgp.AppendString(o, z.Model)
-	// string "Servers"
-	o = append(o, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Servers)))
-	for za0001 := range z.Servers {
-		o, err = z.Servers[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Servers", za0001)
-			return
-		}
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Targets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "Slots"
-	o = append(o, 0xa5, 0x53, 0x6c, 0x6f, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(SlotCount))
-	for za0002 := range z.Slots {
-		o, err = z.Slots[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Slots", za0002)
-			return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Fingerprint"
+		o = append(o, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
+		o = msgp.AppendUint64(o, z.Fingerprint)
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Version)
+		// string "Model"
+		o = append(o, 0xa5, 0x4d, 0x6f, 0x64, 0x65, 0x6c)
+		o = msgp.AppendString(o, z.Model)
+		// string "Servers"
+		o = append(o, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Servers)))
+		for za0001 := range z.Servers {
+			o, err = z.Servers[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Servers", za0001)
+				return
+			}
+		}
+		// string "Slots"
+		o = append(o, 0xa5, 0x53, 0x6c, 0x6f, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(SlotCount))
+		for za0002 := range z.Slots {
+			o, err = z.Slots[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Slots", za0002)
+				return
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Targets"
+			o = append(o, 0xa7, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Targets)))
+			for za0003 := range z.Targets {
+				o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+				for za0004 := range z.Targets[za0003] {
+					o = msgp.AppendInt(o, z.Targets[za0003][za0004])
+				}
+			}
 		}
 	}
 	return
@@ -2029,6 +2081,41 @@ func (z *Layout) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Targets":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Targets")
+				return
+			}
+			if zb0004 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Targets) >= int(zb0004) {
+				z.Targets = (z.Targets)[:zb0004]
+			} else {
+				z.Targets = make([]ReplicaSet, zb0004)
+			}
+			for za0003 := range z.Targets {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Targets", za0003)
+					return
+				}
+				if zb0005 != uint32(ReplicaCount) {
+					err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0005}
+					return
+				}
+				for za0004 := range z.Targets[za0003] {
+					z.Targets[za0003][za0004], bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Targets", za0003, za0004)
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2051,6 +2138,7 @@ func (z *Layout) Msgsize() (s int) {
 	for za0002 := range z.Slots {
 		s += z.Slots[za0002].Msgsize()
 	}
+	s += 8 + msgp.ArrayHeaderSize + (len(z.Targets) * (ReplicaCount * (msgp.IntSize)))
 	return
 }
 
@@ -2222,25 +2310,43 @@ func (z LayoutRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LayoutServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "Name"
-	o = append(o, 0x86, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Address"
-	o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-	o = msgp.AppendString(o, z.Address)
-	// string "Host"
-	o = append(o, 0xa4, 0x48, 0x6f, 0x73, 0x74)
-	o = msgp.AppendString(o, z.Host)
-	// string "Zone"
-	o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
-	o = msgp.AppendString(o, z.Zone)
-	// string "IsDrained"
-	o = append(o, 0xa9, 0x49, 0x73, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsDrained)
-	// string "JoinID"
-	o = append(o, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.JoinID)
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Availability == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Address"
+		o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+		o = msgp.AppendString(o, z.Address)
+		// string "Host"
+		o = append(o, 0xa4, 0x48, 0x6f, 0x73, 0x74)
+		o = msgp.AppendString(o, z.Host)
+		// string "Zone"
+		o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
+		o = msgp.AppendString(o, z.Zone)
+		// string "IsDrained"
+		o = append(o, 0xa9, 0x49, 0x73, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsDrained)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Availability"
+			o = append(o, 0xac, 0x41, 0x76, 0x61, 0x69, 0x6c, 0x61, 0x62, 0x69, 0x6c, 0x69, 0x74, 0x79)
+			o = msgp.AppendUint8(o, uint8(z.Availability))
+		}
+		// string "JoinID"
+		o = append(o, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x49, 0x44)
+		o = msgp.AppendUint64(o, z.JoinID)
+	}
 	return
 }
 
@@ -2292,6 +2398,16 @@ func (z *LayoutServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsDrained")
 				return
 			}
+		case "Availability":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Availability")
+					return
+				}
+				z.Availability = Availability(zb0002)
+			}
 		case "JoinID":
 			z.JoinID, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -2312,7 +2428,7 @@ func (z *LayoutServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LayoutServer) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.StringPrefixSize + len(z.Address) + 5 + msgp.StringPrefixSize + len(z.Host) + 5 + msgp.StringPrefixSize + len(z.Zone) + 10 + msgp.BoolSize + 7 + msgp.Uint64Size
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.StringPrefixSize + len(z.Address) + 5 + msgp.StringPrefixSize + len(z.Host) + 5 + msgp.StringPrefixSize + len(z.Zone) + 10 + msgp.BoolSize + 13 + msgp.Uint8Size + 7 + msgp.Uint64Size
 	return
 }
 

@@ -37,11 +37,15 @@ const (
 // Dependencies is what a coordinator runs on.
 type Dependencies struct {
 	Endpoint rpc.Endpoint
+	// Relaying reaches a server through another one if the link is cut.
+	Relaying rpc.Endpoint
 	Client   *client.Client
 	Self     backend.Server
 	Logger   *slog.Logger
 	// IsSettled reports whether the server has a layout, and its peers have accepted this process.
 	IsSettled func() bool
+	// ListDownPeers returns the names of the excluded peers whose slots need a third copy elsewhere.
+	ListDownPeers func() []string
 }
 
 type coordinator struct {
@@ -57,6 +61,9 @@ type coordinator struct {
 	version     uint64
 	versionTime time.Duration
 	isFinal     bool
+	// silentSince holds, by server index, the time of the first of the consecutive probes that have failed. The last probe began at probeTime.
+	silentSince map[int]time.Duration
+	probeTime   time.Duration
 }
 
 // Start registers the handler of drains, and runs a coordinator until ctx is canceled.
@@ -79,10 +86,15 @@ func (c *coordinator) takeStep() time.Duration {
 	now := c.Endpoint.Runtime.Now()
 	if latest.Version != c.version {
 		c.version, c.versionTime, c.isFinal = latest.Version, now, false
+		if index := latest.FindServer(c.Self.Name); index >= 0 && latest.Servers[index].Availability != backendrpc.AvailabilityUp {
+			c.isRegistered = false
+		}
 	}
-	var next *backendrpc.Layout
+	next := c.planAvailability(latest.Layout)
 	delay, isOwnVersion := activeInterval, c.ownVersion.Load() == latest.Version
 	switch {
+	case next != nil:
+		c.silentSince = nil
 	case !c.isRegistered && c.IsSettled():
 		next, delay = c.planRegistration(latest.Layout), joinDelay
 		c.isRegistered = next == nil

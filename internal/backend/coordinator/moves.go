@@ -47,6 +47,9 @@ func (c *coordinator) planMoves(latest *backendrpc.Layout) *backendrpc.Layout {
 		c.isFinal = len(movingSlots) == 0
 		return nil
 	}
+	if planErr == nil {
+		next.Targets = targets[:]
+	}
 	return next
 }
 

@@ -93,10 +93,13 @@ func Load(layout *backendrpc.Layout) (*Placement, error) {
 	if err := validateServers(layout.Servers); err != nil {
 		return nil, err
 	}
+	isInvalid := func(set backendrpc.ReplicaSet) bool {
+		return set[0] < 0 || set[0] >= set[1] || set[1] >= set[2] || set[2] >= len(layout.Servers)
+	}
+	if len(layout.Targets) != 0 && len(layout.Targets) != slotCount || slices.ContainsFunc(layout.Targets, isInvalid) {
+		return nil, fmt.Errorf("the %d targets of backend layout %d are invalid", len(layout.Targets), layout.Version)
+	}
 	for index, slot := range layout.Slots {
-		isInvalid := func(set backendrpc.ReplicaSet) bool {
-			return set[0] < 0 || set[0] >= set[1] || set[1] >= set[2] || set[2] >= len(layout.Servers)
-		}
 		if slot.Phase > backendrpc.PhaseSwitching || slices.ContainsFunc(slot.ListSets(), isInvalid) {
 			return nil, fmt.Errorf("slot %d of backend layout %d is invalid: %+v", index, layout.Version, slot)
 		}
@@ -146,7 +149,7 @@ func (p *Placement) GetRoute(group GroupID) backendrpc.Route {
 }
 
 // IsInSlot reports whether partition is in the slot with the given ordinal, modulo the number of slots. Every
-// layout spreads consecutive slots evenly, so partitions that are chosen for the ordinals 0 to n are spread evenly too.
+// layout spreads the first slots evenly, so partitions that are chosen for the ordinals 0 to n are spread evenly too.
 func (p *Placement) IsInSlot(partition backend.Partition, ordinal int) bool {
 	key, err := backendrpc.EncodeKey(partition, "")
 	return err == nil && p.LocateGroup(key).GetSlot() == ordinal%slotCount

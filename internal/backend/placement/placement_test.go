@@ -34,6 +34,7 @@ func newPlacement(t *testing.T, topology backend.Topology) *placement.Placement 
 func TestReplicasAreOnDistinctHostsAndZones(t *testing.T) {
 	for _, shape := range [][3]int{{3, 3, 1}, {4, 4, 2}, {6, 3, 3}, {12, 12, 3}, {13, 7, 4}, {50, 25, 5}} {
 		layout := newPlacement(t, buildTopology(backend.ModelOrdered, shape[0], shape[1], shape[2]))
+		require.Zero(t, applyTargets(t, layout.Layout), "a new backend moves no slot: shape=%v", shape)
 		for group := range placement.GroupCount {
 			hosts, zones := map[string]bool{}, map[string]bool{}
 			for _, index := range layout.GetReplicas(placement.GroupID(group)) {
@@ -165,5 +166,82 @@ func TestPreferredLogsAreSpreadEvenly(t *testing.T) {
 			}
 		}
 		require.Equal(t, slices.Repeat([]int{6}, 12), counts, model)
+	}
+}
+
+func countSets(layout *backendrpc.Layout) int {
+	sets := map[backendrpc.ReplicaSet]bool{}
+	for _, slot := range layout.Slots {
+		sets[slot.Replicas] = true
+	}
+	return len(sets)
+}
+
+func TestEachAddedServerMovesAboutItsShare(t *testing.T) {
+	const lastCount = 90
+	servers := buildTopology(backend.ModelOrdered, lastCount, lastCount, 1).Servers
+	for step, maxRatio := range map[int]float64{1: 1.5, 3: 1} {
+		layout, totalCount, totalShare := newPlacement(t, buildTopology(backend.ModelOrdered, 3, 3, 1)).Layout, 0, 0.0
+		for count := 3 + step; count <= lastCount; count += step {
+			for _, server := range servers[count-step : count] {
+				layout.Servers = append(layout.Servers, placement.NewLayoutServer(server))
+			}
+			movedCount, share := applyTargets(t, layout), 768*float64(step)/float64(count)
+			totalCount, totalShare = totalCount+movedCount, totalShare+share
+			require.LessOrEqual(t, float64(movedCount), 3*share, "count=%d", count)
+			require.LessOrEqual(t, countSets(layout), placement.MaxSetsPerServer*count, "count=%d", count)
+			require.True(t, step == 1 || countSets(layout) == count/3, "servers that join in threes form disjoint sets: count=%d", count)
+			for _, slotCount := range []int{32, 256} {
+				counts := countReplicas(layout, slotCount)
+				require.LessOrEqual(t, slices.Max(counts)-slices.Min(counts), 3, "count=%d slots=%d", count, slotCount)
+			}
+		}
+		require.LessOrEqual(t, float64(totalCount), maxRatio*totalShare, "step=%d", step)
+	}
+}
+
+// changeRandomServer adds a server, or changes the drain, the availability or the host of one.
+func changeRandomServer(random *rand.Rand, layout *backendrpc.Layout, zoneCount int) {
+	host, server := random.IntN(12), &layout.Servers[random.IntN(len(layout.Servers))]
+	switch name := fmt.Sprint("added-", len(layout.Servers)); random.IntN(5) {
+	case 0, 1:
+		layout.Servers = append(layout.Servers, backendrpc.LayoutServer{Name: name, Host: fmt.Sprint("host-", host), Zone: strconv.Itoa(host % zoneCount)})
+	case 2:
+		server.IsDrained = !server.IsDrained
+	case 3:
+		server.Availability = backendrpc.Availability(random.IntN(3))
+	default:
+		server.Host, server.Zone = fmt.Sprint("host-", host), strconv.Itoa(host%zoneCount)
+	}
+}
+
+func TestRandomPlansAreValidAndFinal(t *testing.T) {
+	for seed := range uint64(20) {
+		random, zoneCount := rand.New(rand.NewPCG(seed, 1)), 1+int(seed%4)
+		layout := newPlacement(t, buildTopology(backend.ModelOrdered, 6+random.IntN(6), 6, zoneCount)).Layout
+		for range 20 {
+			if changeRandomServer(random, layout, zoneCount); !placement.HasAvailableSet(layout) {
+				continue
+			}
+			previous := *layout
+			applyTargets(t, layout)
+			availableZones := map[string]bool{}
+			for _, server := range layout.Servers {
+				if !server.IsDrained && server.Availability == backendrpc.AvailabilityUp {
+					availableZones[server.Zone] = true
+				}
+			}
+			for index, slot := range layout.Slots {
+				hosts, zones, hasMoved := map[string]bool{}, map[string]bool{}, slot.Replicas != previous.Slots[index].Replicas
+				for _, serverIndex := range slot.Replicas {
+					server := layout.Servers[serverIndex]
+					hosts[server.Host], zones[server.Zone] = true, true
+					isExcluded := server.IsDrained || server.Availability == backendrpc.AvailabilityDown || hasMoved && server.Availability != backendrpc.AvailabilityUp
+					require.False(t, isExcluded, "seed=%d slot=%d server=%+v", seed, index, server)
+				}
+				require.True(t, len(hosts) == 3 && len(zones) >= min(3, len(availableZones)), "seed=%d slot=%d", seed, index)
+			}
+			require.Zero(t, applyTargets(t, layout), "seed=%d", seed)
+		}
 	}
 }

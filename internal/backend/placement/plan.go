@@ -16,32 +16,44 @@ type Assignment [slotCount]backendrpc.ReplicaSet
 func assignSlots(servers []backendrpc.LayoutServer) (sets Assignment, err error) {
 	replicaCounts := make([]int, len(servers))
 	for slot := range sets {
-		chosen := sets[slot][:0]
-		for range backendrpc.ReplicaCount {
-			best := chooseServer(servers, chosen, replicaCounts)
-			if best < 0 {
-				return sets, fmt.Errorf("backend servers are on %d distinct hosts, at least %d are required", len(chosen), backendrpc.ReplicaCount)
-			}
-			chosen = append(chosen, best)
-			replicaCounts[best]++
+		if sets[slot], err = completeSet(servers, nil, replicaCounts); err != nil {
+			return sets, err
+		}
+		for _, serverIndex := range sets[slot] {
+			replicaCounts[serverIndex]++
 		}
 	}
 	return sets, nil
 }
 
-// chooseServer returns the least loaded server in the least used zone that
-// shares no host with chosen, or -1.
+// completeSet appends servers to chosen until it is a replica set, which is not sorted.
+func completeSet(servers []backendrpc.LayoutServer, chosen, replicaCounts []int) (set backendrpc.ReplicaSet, err error) {
+	for position := copy(set[:], chosen); position < len(set); position++ {
+		if set[position] = chooseServer(servers, set[:position], replicaCounts); set[position] < 0 {
+			return set, fmt.Errorf("backend servers are on %d distinct hosts, at least %d are required", position, backendrpc.ReplicaCount)
+		}
+	}
+	return set, nil
+}
+
+// canJoinSet reports whether the server at index is not drained, and shares no host with chosen.
+func canJoinSet(servers []backendrpc.LayoutServer, chosen []int, index int) bool {
+	return !servers[index].IsDrained && !slices.ContainsFunc(chosen, func(other int) bool {
+		return other == index || servers[index].Host != "" && servers[index].Host == servers[other].Host
+	})
+}
+
+// chooseServer returns the least loaded server in the least used zone that can join chosen, or -1.
 func chooseServer(servers []backendrpc.LayoutServer, chosen, replicaCounts []int) int {
 	best, bestZoneCount := -1, 0
-	for index, server := range servers {
-		zoneCount, isEligible := 0, !server.IsDrained
+	for index := range servers {
+		zoneCount := 0
 		for _, other := range chosen {
-			isEligible = isEligible && other != index && (server.Host == "" || server.Host != servers[other].Host)
-			if server.Zone == servers[other].Zone {
+			if servers[index].Zone == servers[other].Zone {
 				zoneCount++
 			}
 		}
-		if isEligible && (best < 0 || cmp.Or(zoneCount-bestZoneCount, replicaCounts[index]-replicaCounts[best]) < 0) {
+		if (best < 0 || cmp.Or(zoneCount-bestZoneCount, replicaCounts[index]-replicaCounts[best]) < 0) && canJoinSet(servers, chosen, index) {
 			best, bestZoneCount = index, zoneCount
 		}
 	}
@@ -51,42 +63,6 @@ func chooseServer(servers []backendrpc.LayoutServer, chosen, replicaCounts []int
 func sortSet(set backendrpc.ReplicaSet) backendrpc.ReplicaSet {
 	slices.Sort(set[:])
 	return set
-}
-
-// PlanTargets returns where each slot of layout belongs. It starts from the assignment of a new backend with the same
-// servers. Within each window of consecutive slots that covers all distinct sets, it permutes the sets to keep replicas in place.
-func PlanTargets(layout *backendrpc.Layout) (Assignment, error) {
-	targets, err := assignSlots(layout.Servers)
-	if err != nil {
-		return targets, err
-	}
-	distinctSets := map[backendrpc.ReplicaSet]bool{}
-	for slot := range targets {
-		targets[slot] = sortSet(targets[slot])
-		distinctSets[targets[slot]] = true
-	}
-	for start := 0; start < slotCount; start += len(distinctSets) {
-		end := min(start+len(distinctSets), slotCount)
-		matchSets(layout.Slots[start:end], targets[start:end])
-	}
-	return targets, nil
-}
-
-// matchSets permutes targets so that the pairs with the most servers in common are matched first.
-func matchSets(slots []backendrpc.Slot, targets []backendrpc.ReplicaSet) {
-	unused, isMatched := slices.Clone(targets), make([]bool, len(slots))
-	for sharedCount := backendrpc.ReplicaCount; sharedCount >= 0; sharedCount-- {
-		for index, slot := range slots {
-			if isMatched[index] {
-				continue
-			}
-			match := slices.IndexFunc(unused, func(set backendrpc.ReplicaSet) bool { return countSharedServers(slot.Replicas, set) == sharedCount })
-			if match >= 0 {
-				targets[index], isMatched[index] = unused[match], true
-				unused = slices.Delete(unused, match, match+1)
-			}
-		}
-	}
 }
 
 func countSharedServers(left, right backendrpc.ReplicaSet) (sharedCount int) {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"time"
 
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/platform/rpc"
@@ -82,6 +83,20 @@ func (r *replicaSet) coverExclusion(membership *backendrpc.Membership) error {
 			next.IsCovered[excluded.position] = true
 		}
 	})
+}
+
+// listDownPeers returns the peers that have been silent for Options.RepairDelay. Their exclusion is covered, so their sets have a quorum.
+func (s *Server) listDownPeers() (names []string) {
+	current, now := s.view.Load(), s.endpoint.Runtime.Now()
+	for _, set := range current.activeSets {
+		for _, remote := range set.peers {
+			isSilent := now-time.Duration(remote.contactTime.Load()) >= s.options.RepairDelay
+			if isSilent && set.isCaughtUp(set.membership.Load()) && current.isCovered(remote.name) {
+				names = append(names, remote.name)
+			}
+		}
+	}
+	return names
 }
 
 // handleExclude lets each replica set that waits for the named server catch up without it.

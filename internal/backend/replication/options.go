@@ -32,6 +32,8 @@ type Options struct {
 	// ExclusionDelay is how long a peer must fail to answer before it is excluded. A refused connection
 	// needs no delay. An excluded server needs both peers to count again, so a short pause should not exclude it.
 	ExclusionDelay time.Duration
+	// RepairDelay is how long an excluded peer must be silent before its slots move to other servers.
+	RepairDelay time.Duration
 	// DiskProbeInterval is the period between test writes, and StallTimeout the duration at which one is reported.
 	DiskProbeInterval time.Duration
 	StallTimeout      time.Duration
@@ -49,6 +51,7 @@ func GetDefaultOptions() Options {
 		AntiEntropyInterval: 5 * time.Second,
 		TombstoneRetention:  10 * time.Second,
 		ExclusionDelay:      4 * time.Second,
+		RepairDelay:         10 * time.Minute,
 		DiskProbeInterval:   time.Second,
 		StallTimeout:        3 * time.Second,
 		ScrubPeriod:         24 * time.Hour,

@@ -141,7 +141,8 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	sched.RunPeriodically(s.ctx, runtime, options.DiskProbeInterval, s.resolveCorruptKeys)
 	sched.RunPeriodically(s.ctx, runtime, options.AntiEntropyInterval, newScrubber(s).takeStep)
 	coordinator.Start(s.ctx, coordinator.Dependencies{
-		Endpoint: s.endpoint, Client: backendClient, Self: s.self, Logger: s.logger, IsSettled: s.isSettled,
+		Endpoint: s.endpoint, Relaying: s.relaying, Client: backendClient, Self: s.self, Logger: s.logger,
+		IsSettled: s.isSettled, ListDownPeers: s.listDownPeers,
 	}, maxMovingSlots)
 	return s, nil
 }

@@ -64,7 +64,7 @@ type Cluster struct {
 	LeaseDuration   Duration `toml:"lease_duration" comment:"A metadata server that is silent for this long loses its shards."`
 	RetryWindow     Duration `toml:"retry_window" comment:"A retry within this time returns the original outcome."`
 	RequestAgeLimit Duration `toml:"request_age_limit" comment:"A write that is still undecided this long after it reached a gateway is refused."`
-	RepairDelay     Duration `toml:"repair_delay" comment:"A storage server that is unreachable, or whose disk fails, for this long has its volumes copied elsewhere."`
+	RepairDelay     Duration `toml:"repair_delay" comment:"A storage or backend server that has failed for this long has its data copied elsewhere."`
 	ScrubPeriod     Duration `toml:"scrub_period" comment:"Time in which each storage and backend server reads and verifies all that it stores."`
 	RepairRate      ByteSize `toml:"repair_rate" comment:"Bytes per second that one storage or backend server receives for repair, drain and catch-up."`
 	VolumeSize      ByteSize `toml:"volume_size" comment:"The unit of repair and of space reclamation."`
