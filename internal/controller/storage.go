@@ -91,8 +91,7 @@ func (s *storageManager) runRounds(ctx context.Context) {
 	for ctx.Err() == nil {
 		current := s.maps.getMap()
 		s.startPolls(current)
-		view := s.getView(current)
-		transitions := slices.Concat(s.planVolumes(current, view), s.repairs.planRound(ctx, current, view), planDowntimeUpdates(view, s.options.RepairDelay))
+		transitions := s.planRound(ctx, current)
 		pause := minRoundInterval
 		if len(transitions) > 0 {
 			s.maps.submitUntilEnd(func(draft *clustermap.Draft) {
@@ -105,6 +104,11 @@ func (s *storageManager) runRounds(ctx context.Context) {
 		s.runtime.Sleep(pause)
 		s.wakeRound.Wait(storagePollInterval/2 - minRoundInterval)
 	}
+}
+
+func (s *storageManager) planRound(ctx context.Context, current *clustermap.Map) []transition {
+	view := s.getView(current)
+	return slices.Concat(s.planVolumes(current, view), s.repairs.planRound(ctx, current, view), planDowntimeUpdates(view, s.options.RepairDelay))
 }
 
 // startPolls sends the status calls that are due, without waiting for them.

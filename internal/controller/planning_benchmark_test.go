@@ -1,0 +1,28 @@
+package controller
+
+import (
+	"testing"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+	"tenure/internal/storage/storagerpc"
+)
+
+// BenchmarkPlanningRound measures a round of a healthy, balanced cluster after a map that replaces one volume.
+func BenchmarkPlanningRound(b *testing.B) {
+	clustermaptest.RunOnLargeMaps(b, func(b *testing.B, current *clustermap.Map) {
+		runtime, options := sched.NewSystem(), new(GetDefaultOptions())
+		manager := &storageManager{runtime: runtime, options: options, servers: map[string]*serverState{}}
+		manager.repairs = &repairer{endpoint: rpc.Endpoint{Runtime: runtime}, options: options}
+		for _, server := range current.StorageServers {
+			status := &storagerpc.Status{Ready: true, CapacityBytes: 2 << 40, UsedBytes: 1 << 40, FreeBytes: 1 << 40}
+			manager.servers[server.Name] = &serverState{StorageServer: server, status: status}
+		}
+		clustermaptest.MeasureMapChanges(b, current, func(next *clustermap.Map) {
+			manager.repairs.nextScanAt = 0
+			manager.planRound(b.Context(), next)
+		})
+	})
+}
