@@ -38,7 +38,7 @@ func (c *cluster) isRegistered(name string) bool {
 
 func (c *cluster) removeAllVolumes() {
 	_, err := c.metadata[c.findMember(true)].Submit(func(draft *clustermap.Draft) {
-		for _, volume := range slices.Clone(draft.Volumes) {
+		for volume := range draft.Volumes.IterateVolumes() {
 			draft.SealVolume(volume.ID)
 			draft.CondemnVolume(volume.ID)
 			draft.RemoveVolumes(volume.ID)
@@ -178,7 +178,7 @@ func TestDiskOfAnotherHistoryWaitsUnchangedUntilTheLossIsAccepted(t *testing.T) 
 			c.removeAllVolumes()
 			c.Sleep(2 * time.Second)
 			c.writeObjects(1)
-			require.GreaterOrEqual(t, c.getMap().Volumes[0].ID, disk.NextVolumeID)
+			require.GreaterOrEqual(t, c.getMap().Volumes.ListVolumes()[0].ID, disk.NextVolumeID)
 		})
 	}
 }

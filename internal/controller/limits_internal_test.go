@@ -34,6 +34,6 @@ func TestVolumeLimitRefusesClientsBeforeRelocation(t *testing.T) {
 			transition(draft)
 		}
 		require.Equal(t, expected.isFull, draft.StorageFull, "volumeCount=%d", volumeCount)
-		require.Equal(t, expected.isAllocated, len(draft.Volumes) > volumeCount, "volumeCount=%d", volumeCount)
+		require.Equal(t, expected.isAllocated, draft.Volumes.CountVolumes() > volumeCount, "volumeCount=%d", volumeCount)
 	}
 }

@@ -30,7 +30,7 @@ func TestIDsDoNotWrapAround(t *testing.T) {
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		c.submitTransition(func(draft *clustermap.Draft) {
 			draft.NextVolumeID, draft.NextBucketID = controllerrpc.MaxID, controllerrpc.MaxID
-			draft.SealVolume(draft.Volumes[0].ID)
+			draft.SealVolume(draft.Volumes.ListVolumes()[0].ID)
 		})
 		c.waitForMap(5*time.Second, "writes are refused", func(current *clustermap.Map) bool { return current.StorageFull })
 		require.ErrorIs(t, c.getClient().CreateBucket(object.Caller{}, "excess"), object.ErrTooManyBuckets)

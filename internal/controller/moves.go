@@ -173,8 +173,8 @@ func compareFreeBytes(left, right *serverState) int {
 // listPendingMoves returns at most one move per volume, the most urgent first.
 func (p repairPolicy) listPendingMoves(current *clustermap.Map) (moves []pendingMove) {
 	zones := p.view.listZonesWithSpace()
-	for index := range current.Volumes {
-		if move := p.findMove(&current.Volumes[index], zones); move.reason != noMove {
+	for volume := range current.Volumes.IterateVolumes() {
+		if move := p.findMove(volume, zones); move.reason != noMove {
 			moves = append(moves, move)
 		}
 	}
@@ -186,8 +186,7 @@ func (p repairPolicy) listPendingMoves(current *clustermap.Map) (moves []pending
 // that no copy can complete. Collection then moves their intact objects, and removes them if none is damaged (R19).
 func (p repairPolicy) planUnmergedVolumes(current *clustermap.Map, drawRandom func() uint64) (transitions []transition) {
 	handovers := p.view.listHandovers(current)
-	for index := range current.Volumes {
-		volume := &current.Volumes[index]
+	for volume := range current.Volumes.IterateVolumes() {
 		if planned := p.planUnmergedVolume(volume, handovers[volume.ID], drawRandom); planned != nil {
 			transitions = append(transitions, planned)
 		}

@@ -18,7 +18,7 @@ func planMoves(view storageView, downNames []string, replicaNames ...[]string) [
 	current := &clustermap.Map{}
 	for index, names := range replicaNames {
 		volume := clustermap.Volume{ID: clustermap.VolumeID(index + 1), State: clustermap.VolumeSealed, Replicas: clustermaptest.NewReplicas(names...)}
-		current.Volumes = append(current.Volumes, volume)
+		current.Volumes = current.Volumes.PutVolume(volume)
 	}
 	return repairPolicy{view: view}.listPendingMoves(current)
 }

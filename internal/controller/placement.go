@@ -47,7 +47,7 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 		}
 	}
 	lacksIDs := current.NextVolumeID >= controllerrpc.MaxID
-	if isFull := lacksIDs || len(current.Volumes) >= controllerrpc.MaxVolumeCount || isStorageFull(current, policy); isFull != current.StorageFull {
+	if isFull := lacksIDs || current.Volumes.CountVolumes() >= controllerrpc.MaxVolumeCount || isStorageFull(current, policy); isFull != current.StorageFull {
 		transitions = append(transitions, func(draft *clustermap.Draft) { draft.StorageFull = isFull })
 	}
 	writable := selectWritable(current, view)
@@ -62,8 +62,8 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 	isClosing := func(server *serverState) bool { return closing[server.Name] }
 	var open []clustermap.Volume
 	partnerCounts, zones := getPartnerCounts(current), newZonePolicy(policy, current.ClusterTime)
-	for index := range current.Volumes {
-		switch volume := &current.Volumes[index]; {
+	for volume := range current.Volumes.IterateVolumes() {
+		switch {
 		case volume.State != clustermap.VolumeOpen:
 		case refusing[volume.ID] || partnerCounts[volume.Class] == 0 || view.getReplicas(volume).matchesAny(isClosing) || view.getReplicas(volume).sharesHost():
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
@@ -73,7 +73,7 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 			open = append(open, *volume)
 		}
 	}
-	if !canReplace || lacksIDs || len(current.Volumes) >= controllerrpc.MaxVolumeCount+relocationVolumeCount {
+	if !canReplace || lacksIDs || current.Volumes.CountVolumes() >= controllerrpc.MaxVolumeCount+relocationVolumeCount {
 		return transitions
 	}
 	for class := range clustermap.ClassCount {

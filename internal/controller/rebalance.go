@@ -79,9 +79,10 @@ func (r *rebalancer) planMoves(current *clustermap.Map, isCopying func(clusterma
 		return load.freeBytes <= 0 || load.targetCount >= r.maxCopyCount || load.server.directCallFailed || load.server.status.RefillBytes > 0
 	})
 	targets = targets[:min(len(targets), maxTargetCount)]
-	for index := len(current.Volumes) - 1; index >= 0 && len(targets) > 0; index-- {
-		volume := &current.Volumes[index]
-		if volume.State != clustermap.VolumeSealed || volume.IsUnmerged() {
+	for volume := range current.Volumes.IterateNewestFirst(clustermap.VolumeSealed) {
+		if len(targets) == 0 {
+			break
+		} else if volume.IsUnmerged() {
 			continue
 		}
 		if move, found := r.findMove(volume, targets); found && !isCopying(volume.ID) {

@@ -127,14 +127,14 @@ func (s *storageManager) checkDiskChange(current *clustermap.Map, claim *control
 	view := s.getView(current)
 	if claim.WasRegistered {
 		// A disk of an abandoned history may be the one that replaced the listed disk.
-		if !current.Includes(claim.DiskPosition) || slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return view.mayNeedReplacedDisk(&volume, name) }) {
+		if !current.Includes(claim.DiskPosition) || current.Volumes.HasVolume(func(volume clustermap.Volume) bool { return view.mayNeedReplacedDisk(&volume, name) }) {
 			return nil
 		}
 		return fmt.Errorf("%w: its disk was replaced by that of %s, and each of its volumes has a complete copy elsewhere; keep data_dir until 'tenure fsck' passes, and then start this machine with an empty one",
 			controllerrpc.ErrRejected, listed.GetPeer())
 	}
-	for index := range current.Volumes {
-		if err := view.checkEmptyDisk(&current.Volumes[index], name); err != nil {
+	for volume := range current.Volumes.IterateVolumes() {
+		if err := view.checkEmptyDisk(volume, name); err != nil {
 			return err
 		}
 	}

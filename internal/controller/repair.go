@@ -73,7 +73,7 @@ func (r *repairer) planRound(ctx context.Context, current *clustermap.Map, view 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if view.now >= r.nextScanAt {
-		r.nextScanAt = view.now + time.Duration(len(current.Volumes))*roundIntervalPerVolume
+		r.nextScanAt = view.now + time.Duration(current.Volumes.CountVolumes())*roundIntervalPerVolume
 		policy := repairPolicy{view: view, repairDelay: r.options.RepairDelay}
 		moves := policy.listPendingMoves(current)
 		transitions = slices.Concat(r.discardAbandonedCopies(current, view, moves), policy.planUnmergedVolumes(current, r.endpoint.Runtime.Random), removeDrainedServers(current, view))

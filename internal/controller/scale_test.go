@@ -33,7 +33,7 @@ func measureScale(c *cluster, processCount int) (result scaleResult) {
 	c.waitUntilBalanced(30*time.Second, size.metadataCount)
 	c.waitForMap(30*time.Second, "a storage server has no volume", func(current *clustermap.Map) bool {
 		used := map[string]bool{}
-		for _, volume := range current.Volumes {
+		for volume := range current.Volumes.IterateVolumes() {
 			used[volume.Replicas[0].Server], used[volume.Replicas[1].Server] = true, true
 		}
 		return len(used) == size.storageCount

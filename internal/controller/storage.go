@@ -99,7 +99,7 @@ func (s *storageManager) runRounds(ctx context.Context) {
 					transition(draft)
 				}
 			})
-			pause += time.Duration(len(current.Volumes))*roundIntervalPerVolume + time.Duration(len(current.StorageServers))*roundIntervalPerServer
+			pause += time.Duration(current.Volumes.CountVolumes())*roundIntervalPerVolume + time.Duration(len(current.StorageServers))*roundIntervalPerServer
 		}
 		s.runtime.Sleep(pause)
 		s.wakeRound.Wait(storagePollInterval/2 - minRoundInterval)

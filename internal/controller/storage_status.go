@@ -87,8 +87,7 @@ func describeStorage(current *clustermap.Map, policy repairPolicy) ([]controller
 	summary.PendingCopyCount = len(policy.listPendingMoves(current))
 	stateCounts := [...]*int{clustermap.VolumeOpen: &summary.OpenCount, clustermap.VolumeSealed: &summary.SealedCount, clustermap.VolumeCondemned: &summary.CondemnedCount}
 	handovers := view.listHandovers(current)
-	for index := range current.Volumes {
-		volume := &current.Volumes[index]
+	for volume := range current.Volumes.IterateVolumes() {
 		*stateCounts[volume.State]++
 		replicas := view.getReplicas(volume)
 		report.addReplicas(volume, replicas)

@@ -12,8 +12,8 @@ import (
 )
 
 func countVolumes(current *clustermap.Map, matches func(*clustermap.Volume) bool) (count int) {
-	for index := range current.Volumes {
-		if matches(&current.Volumes[index]) {
+	for volume := range current.Volumes.IterateVolumes() {
+		if matches(volume) {
 			count++
 		}
 	}
@@ -54,7 +54,8 @@ func TestLostStorageServerIsRepairedAfterTheDelay(t *testing.T) {
 		require.Zero(t, lost.OpenVolumeCount)
 		require.Positive(t, lost.VolumeCount, "repair must wait for the delay")
 		require.Equal(t, lost.VolumeCount, status.Volumes.DegradedCount)
-		volume := c.getMap().Volumes[slices.IndexFunc(c.newest.Volumes, func(volume clustermap.Volume) bool { return volume.HasServer("storage-0") })]
+		volumes := c.getMap().Volumes.ListVolumes()
+		volume := volumes[slices.IndexFunc(volumes, func(volume clustermap.Volume) bool { return volume.HasServer("storage-0") })]
 		partner := slices.DeleteFunc(volume.ListServers(), func(name string) bool { return name == "storage-0" })[0]
 		require.NotEmpty(t, findStorageStatus(status, partner).StopRisk)
 

@@ -13,7 +13,7 @@ import (
 // listOpenVolumesInOneZone returns the IDs of the open volumes whose servers share a zone, by class.
 func (c *cluster) listOpenVolumesInOneZone() map[clustermap.VolumeClass][]clustermap.VolumeID {
 	ids := map[clustermap.VolumeClass][]clustermap.VolumeID{}
-	for _, volume := range c.getMap().Volumes {
+	for volume := range c.getMap().Volumes.IterateVolumes() {
 		var zones []string
 		for name, zone := range c.zones {
 			if volume.HasServer(name) {

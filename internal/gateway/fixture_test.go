@@ -65,7 +65,7 @@ func (d *memoryData) Write(body io.Reader, size int64, _ clustermap.VolumeClass)
 	}
 	piece := object.Piece{Extent: uint64(len(d.bodies)), Length: size}
 	d.bodies = append(d.bodies, content)
-	for _, volume := range d.watcher.GetMap().Volumes {
+	for volume := range d.watcher.GetMap().Volumes.IterateVolumes() {
 		if volume.State == clustermap.VolumeOpen && piece.Volume == 0 {
 			piece.Volume = volume.ID
 		}
@@ -157,7 +157,8 @@ func newFixture(t *testing.T, s *simulator.Simulator, process *simulator.Process
 	f := &fixture{Simulator: s, t: t, process: process, memory: backendtest.NewMemory()}
 	f.watcher = clustermaptest.NewWatcher(f.process, &clustermap.Map{
 		Version: 1, Shards: make([]clustermap.Shard, shardCount),
-		Volumes: []clustermap.Volume{{ID: 1}, {ID: 2}}, Buckets: []clustermap.Bucket{{ID: 1, Name: bucketName, ETagHistoryStart: clustermap.CompleteETagHistory}},
+		Volumes: clustermap.NewVolumeList(clustermap.Volume{ID: 1}, clustermap.Volume{ID: 2}),
+		Buckets: []clustermap.Bucket{{ID: 1, Name: bucketName, ETagHistoryStart: clustermap.CompleteETagHistory}},
 	})
 	f.data, f.buckets.fixture = &memoryData{watcher: f.watcher}, f
 	f.Gateway = f.newGateway(f.watcher)

@@ -144,7 +144,7 @@ func TestStaleBucketIDIsNotServed(t *testing.T) {
 func TestBodyInCondemnedVolumeIsUploadedAgain(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.data.afterWrite = func() {
-			f.publishMap(func(next *clustermap.Map) { next.Volumes[0].State = clustermap.VolumeCondemned })
+			f.publishMap(func(next *clustermap.Map) { clustermaptest.SetVolumeState(next, 1, clustermap.VolumeCondemned) })
 		}
 		f.requirePut(newPut("key", "A", "", ifAbsent))
 		require.EqualValues(t, 2, f.requireContent("key", "A").Pieces[0].Volume)
@@ -170,7 +170,7 @@ func TestReaderFollowsRelocation(t *testing.T) {
 		moved.Volume = 2
 		require.NoError(t, owner.Relocate(entry, metadata.PieceMove{Old: before.Pieces[0], Replacement: []object.Piece{moved}}))
 		require.ErrorIs(t, owner.Relocate(entry, metadata.PieceMove{Old: before.Pieces[0], Replacement: []object.Piece{moved}}), metadata.ErrEntryChanged)
-		f.publishMap(func(next *clustermap.Map) { next.Volumes = next.Volumes[1:] })
+		f.publishMap(func(next *clustermap.Map) { next.Volumes = next.Volumes.RemoveVolume(1) })
 		f.requireVersionContent("key", before, "A")
 
 		f.requirePut(newPut("key", "B", "", unconditional))

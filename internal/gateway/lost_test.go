@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/object"
 )
 
@@ -18,7 +19,7 @@ func (f *fixture) loseVolume(contents ...string) {
 		}
 	}
 	f.publishMap(func(next *clustermap.Map) {
-		next.Volumes[0].State, next.Volumes[0].Lost = clustermap.VolumeCondemned, true
+		clustermaptest.EditVolume(next, 1, func(volume *clustermap.Volume) { volume.State, volume.Lost = clustermap.VolumeCondemned, true })
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/gateway"
 	"tenure/internal/object"
 	"tenure/internal/platform/sched"
@@ -48,7 +49,7 @@ func TestWritesThatReadBodiesAgainWaitForMemory(t *testing.T) {
 		"identical puts": func(next *clustermap.Map) {
 			next.Buckets[0].WriteRules = []clustermap.WriteRule{{Kind: clustermap.RuleCreateOnly}}
 		},
-		"condemned volume": func(next *clustermap.Map) { next.Volumes[0].State = clustermap.VolumeCondemned },
+		"condemned volume": func(next *clustermap.Map) { clustermaptest.SetVolumeState(next, 1, clustermap.VolumeCondemned) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(f *fixture) {

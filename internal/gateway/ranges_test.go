@@ -24,7 +24,7 @@ func TestRangeReaderFollowsARelocationThatSplitsItsPiece(t *testing.T) {
 		}
 		owner, _ := f.findOwner("key")
 		require.NoError(t, owner.Relocate(&f.scanEntries("key")[0], move))
-		f.publishMap(func(next *clustermap.Map) { next.Volumes = next.Volumes[1:] })
+		f.publishMap(func(next *clustermap.Map) { next.Volumes = next.Volumes.RemoveVolume(1) })
 
 		reader, err := f.OpenObject(getName("key"), version, object.MinPartBytes+3, 2)
 		require.NoError(t, err)

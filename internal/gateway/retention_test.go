@@ -12,6 +12,7 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendtest"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/metadata"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
@@ -277,7 +278,7 @@ func TestCoveredVolumeHasNoRowAndNeedsNoScan(t *testing.T) {
 		f.setGroups("")
 		f.countShards()
 		f.putKeys(16)
-		f.publishMap(func(next *clustermap.Map) { next.Volumes[0].State = clustermap.VolumeCondemned })
+		f.publishMap(func(next *clustermap.Map) { clustermaptest.SetVolumeState(next, 1, clustermap.VolumeCondemned) })
 		cutoff := f.stepTime()
 		f.requirePut(newPut("young", "BB", "", ifAbsent))
 		require.Equal(t, clusterUsage{shardCount, 17, 18, []clustermap.VolumeID{1, 2}}, f.readUsage())
@@ -342,7 +343,7 @@ func TestCountsSurviveHandoffsWithoutAScan(t *testing.T) {
 		f.countShards()
 		f.putKeys(32)
 		f.Sleep(2 * time.Second)
-		f.publishMap(func(next *clustermap.Map) { next.Volumes[0].State = clustermap.VolumeSealed })
+		f.publishMap(func(next *clustermap.Map) { clustermaptest.SetVolumeState(next, 1, clustermap.VolumeSealed) })
 		// There are enough flushes for a new base.
 		for round := range 12 {
 			for number := range 16 {
@@ -363,7 +364,7 @@ func TestMaximaOfAFlushSurviveATakeover(t *testing.T) {
 		f.countShards()
 		f.requirePut(newPut("key", "A", "", ifAbsent))
 		f.Sleep(2 * time.Second)
-		f.publishMap(func(next *clustermap.Map) { next.Volumes[0].State = clustermap.VolumeSealed })
+		f.publishMap(func(next *clustermap.Map) { clustermaptest.SetVolumeState(next, 1, clustermap.VolumeSealed) })
 		f.requirePut(newPut("key", "B", "", unconditional))
 		f.Sleep(3 * time.Second)
 		f.takeOver("key")

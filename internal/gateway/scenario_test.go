@@ -18,6 +18,7 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendtest"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/object"
 	"tenure/internal/platform/errorcode"
 )
@@ -101,7 +102,7 @@ var scenarioEvents = map[string]func(*scenario, command){
 	"fill-storage":   func(s *scenario, _ command) { s.data.writeErr = object.ErrInsufficientStorage },
 	"repair-storage": func(s *scenario, _ command) { s.data.writeErr = nil },
 	"condemn-volume": func(s *scenario, _ command) {
-		s.publishMap(func(next *clustermap.Map) { next.Volumes[0].State = clustermap.VolumeCondemned })
+		s.publishMap(func(next *clustermap.Map) { clustermaptest.SetVolumeState(next, 1, clustermap.VolumeCondemned) })
 	},
 }
 

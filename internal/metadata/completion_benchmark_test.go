@@ -17,7 +17,7 @@ import (
 func BenchmarkCompletion(b *testing.B) {
 	const partCount = 10000
 	r := startRemovalBenchmark(b)
-	r.watcher.UpdateMap(func(next *clustermap.Map) { next.Volumes = []clustermap.Volume{{ID: 1}} })
+	r.watcher.UpdateMap(func(next *clustermap.Map) { next.Volumes = clustermap.NewVolumeList(clustermap.Volume{ID: 1}) })
 	replies, requestCount, key := make(chan *metadatarpc.Reply, 1), 0, ""
 	sendWrite := func(operation metadatarpc.Operation, version object.Object, details metadatarpc.WriteDetails) {
 		requestCount++

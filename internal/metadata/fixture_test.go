@@ -48,7 +48,8 @@ func runFixture(t *testing.T, edit func(*Options), test func(*fixture)) {
 		options.FlushInterval, options.Index.CacheBytes = time.Second, 1
 		edit(&options)
 		watcher := clustermaptest.NewWatcher(process, &clustermap.Map{
-			Version: 1, Shards: make([]clustermap.Shard, testShardCount), Volumes: []clustermap.Volume{{ID: 1}}, Buckets: []clustermap.Bucket{{ID: 1}},
+			Version: 1, Shards: make([]clustermap.Shard, testShardCount),
+			Volumes: clustermap.NewVolumeList(clustermap.Volume{ID: 1}), Buckets: []clustermap.Bucket{{ID: 1}},
 		})
 		f.server = Start(t.Context(), Dependencies{Endpoint: process.GetEndpoint(), Backend: f.store, Watcher: watcher, Data: f, Logger: slog.New(slog.DiscardHandler)}, options)
 		watcher.UpdateMap(func(next *clustermap.Map) {

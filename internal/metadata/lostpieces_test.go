@@ -13,7 +13,7 @@ func TestCompletionReadsInFullOnlyThePiecesThatAreNotListedAsIntact(t *testing.T
 	runFixture(t, keepOptions, func(f *fixture) {
 		completion := f.storeUpload("key", 3)
 		f.server.Watcher.(*clustermaptest.Watcher).UpdateMap(func(next *clustermap.Map) {
-			next.Volumes = []clustermap.Volume{{ID: 1, FormerServers: []string{"former"}}}
+			next.Volumes = clustermap.NewVolumeList(clustermap.Volume{ID: 1, FormerServers: []string{"former"}})
 		})
 		f.intactExtents = []uint64{0, 2}
 		f.requireStatus(statusOK, completion)

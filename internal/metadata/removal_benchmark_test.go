@@ -74,7 +74,7 @@ func (r *removalBenchmark) runStep(edit func(next *clustermap.Map)) {
 	draft.Version, draft.ClusterTime, draft.Buckets = draft.Version+1, draft.ClusterTime.Add(stepDuration), []clustermap.Bucket{draft.Buckets[0]}
 	firstVolume := draft.NextVolumeID
 	for range createCount/objectsPerVolume + 1 {
-		draft.Volumes, draft.NextVolumeID = append(draft.Volumes, clustermap.Volume{ID: draft.NextVolumeID}), draft.NextVolumeID+1
+		draft.Volumes, draft.NextVolumeID = draft.Volumes.PutVolume(clustermap.Volume{ID: draft.NextVolumeID}), draft.NextVolumeID+1
 	}
 	edit(&draft)
 	r.watcher.SetMap(&draft)
@@ -111,7 +111,8 @@ func (r *removalBenchmark) sendCreate(number int, volume clustermap.VolumeID, do
 
 // removeOldVolumes keeps the volumes of the last stepCount steps in next.
 func removeOldVolumes(next *clustermap.Map, stepCount int) {
-	next.Volumes = next.Volumes[max(0, len(next.Volumes)-stepCount*(*liveEntryCount/stepsPerLifetime/objectsPerVolume+1)):]
+	volumes := next.Volumes.ListVolumes()
+	next.Volumes = clustermap.NewVolumeList(volumes[max(0, len(volumes)-stepCount*(*liveEntryCount/stepsPerLifetime/objectsPerVolume+1)):]...)
 }
 
 func getExpiryBoundary(now clustermap.ClusterTime) clustermap.ClusterTime {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -138,8 +137,7 @@ func (g *gatewayService) probeWritePath() error {
 // isReadOnly reports whether a write failed with err because the cluster has data and no room for more. That holds
 // for every gateway, and reads and deletes still work, so a load balancer must not remove a gateway for it.
 func isReadOnly(current *clustermap.Map, err error) bool {
-	hasOpenVolume := slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.State == clustermap.VolumeOpen })
-	return errors.Is(err, object.ErrInsufficientStorage) || len(current.Volumes) > 0 && !hasOpenVolume
+	return errors.Is(err, object.ErrInsufficientStorage) || current.Volumes.CountVolumes() > 0 && current.Volumes.CountVolumes(clustermap.VolumeOpen) == 0
 }
 
 // checkReadiness does not repeat the probe after its first success: the loss of an

@@ -143,12 +143,8 @@ func collectBucketMetrics(sample *telemetry.Sample, usage *collector.Usage) {
 
 func collectMapMetrics(sample *telemetry.Sample, current *clustermap.Map) {
 	sample.AddGauge("map_shards", "Shards in the cluster.", float64(len(current.Shards)))
-	var volumeCounts [3]int
-	for index := range current.Volumes {
-		volumeCounts[current.Volumes[index].State]++
-	}
 	for state, name := range [...]string{clustermap.VolumeOpen: "open", clustermap.VolumeSealed: "sealed", clustermap.VolumeCondemned: "condemned"} {
-		sample.AddGauge("map_volumes", "Volumes in the cluster, by state.", float64(volumeCounts[state]), "state", name)
+		sample.AddGauge("map_volumes", "Volumes in the cluster, by state.", float64(current.Volumes.CountVolumes(clustermap.VolumeState(state))), "state", name)
 	}
 }
 

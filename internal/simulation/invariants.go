@@ -75,7 +75,7 @@ func (m *mapChecker) checkSuccessor(next *clustermap.Map) error {
 		}
 	}
 	m.countPlacementChanges(next)
-	for _, before := range previous.Volumes {
+	for before := range previous.Volumes.IterateVolumes() {
 		switch after := next.FindVolume(before.ID); {
 		case after == nil:
 			s.CountFault("reached: volume deleted")

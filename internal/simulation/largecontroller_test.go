@@ -30,7 +30,7 @@ func TestControllerWithASlowNetworkKeepsItsRole(t *testing.T) {
 			t.Log(measureIdleCost(c))
 			require.Equal(t, before.Controller, c.maps.latest.Controller)
 			require.Equal(t, before.Members, c.maps.latest.Members)
-			require.False(t, slices.ContainsFunc(c.maps.latest.Volumes, func(volume clustermap.Volume) bool { return volume.State != clustermap.VolumeOpen }))
+			require.False(t, c.maps.latest.Volumes.HasVolume(func(volume clustermap.Volume) bool { return volume.State != clustermap.VolumeOpen }))
 		}
 		requireStability()
 		controller := servers[slices.IndexFunc(servers, func(n *node) bool { return n.metadata.Controller.IsLeading() })]

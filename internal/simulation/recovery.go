@@ -49,7 +49,7 @@ func (c *cluster) waitForFormation() error {
 	}
 	return c.waitForSuccess("formation", func() error {
 		for _, n := range c.listNodes(roleGateway) {
-			if current := n.gateway.Watcher.GetMap(); current == nil || current.FindBucketByName(mainBucket) == nil || len(current.Volumes) == 0 {
+			if current := n.gateway.Watcher.GetMap(); current == nil || current.FindBucketByName(mainBucket) == nil || current.Volumes.CountVolumes() == 0 {
 				return fmt.Errorf("the map of %s lacks the bucket or volumes", n.name)
 			}
 		}
@@ -163,7 +163,7 @@ func (c *cluster) checkConvergence() error {
 func (c *cluster) waitForCollection() error {
 	initial := c.maps.latest
 	return c.waitForSuccess("collection", func() error {
-		for _, volume := range initial.Volumes {
+		for volume := range initial.Volumes.IterateVolumes() {
 			if volume.State == clustermap.VolumeCondemned && c.maps.latest.FindVolume(volume.ID) != nil {
 				return fmt.Errorf("volume %+v is not deleted", volume)
 			}

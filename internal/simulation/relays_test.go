@@ -3,7 +3,6 @@ package simulation
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -189,7 +188,7 @@ func (w *workload) checkDrainsCopyVolumes() error {
 			return err
 		}
 		if !w.WaitUntil(outageLimit, func() bool {
-			return !slices.ContainsFunc(w.maps.latest.Volumes, func(volume clustermap.Volume) bool { return volume.HasServer(n.name) })
+			return !w.maps.latest.Volumes.HasVolume(func(volume clustermap.Volume) bool { return volume.HasServer(n.name) })
 		}) {
 			return fmt.Errorf("%s still has volumes %v after its drain began", n.name, outageLimit)
 		}

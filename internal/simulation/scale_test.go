@@ -69,7 +69,7 @@ func (c *cluster) checkShardsOpened() error {
 
 func (c *cluster) checkServersHaveVolumes() error {
 	hasVolume := map[string]bool{}
-	for _, volume := range c.maps.latest.Volumes {
+	for volume := range c.maps.latest.Volumes.IterateVolumes() {
 		hasVolume[volume.Replicas[0].Server], hasVolume[volume.Replicas[1].Server] = true, true
 	}
 	if serverCount := len(c.listNodes(roleStorage)); len(hasVolume) != serverCount {

@@ -90,7 +90,7 @@ func injectRandomFault(c *extenttest.Cluster, snapshots []storagetest.Snapshot) 
 
 // moveRandomReplica drains one replica to target, which may restart between the copy and the new map.
 func moveRandomReplica(c *extenttest.Cluster, target *extenttest.Server) {
-	volumes := c.Maps.GetMap().Volumes
+	volumes := c.Maps.GetMap().Volumes.ListVolumes()
 	volume := volumes[len(volumes)-1-c.GetRandom().IntN(min(len(volumes), 4))]
 	if volume.HasServer(target.Name) {
 		return

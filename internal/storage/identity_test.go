@@ -97,7 +97,7 @@ func TestStoredReplicaIsNeverOpenedAsANewVolume(t *testing.T) {
 		c.SealVolume(volume)
 		c.Sleep(10 * time.Second)
 		server.Process.Crash()
-		c.PublishMap(func(next *clustermap.Map) { next.Volumes, next.NextVolumeID = nil, volume })
+		c.PublishMap(func(next *clustermap.Map) { next.Volumes, next.NextVolumeID = clustermap.VolumeList{}, volume })
 		c.StartServer(server)
 		c.Sleep(time.Second)
 		require.Equal(t, volume, c.AddVolume(0, 1))

@@ -210,7 +210,7 @@ func TestServerThatMissedMapsWaitsForHoldsBeforeItDeletesAVolume(t *testing.T) {
 		c.Sleep(storagerpc.ReadLeaseDuration)
 		c.PublishMap(func(next *clustermap.Map) {
 			next.Version++
-			next.Volumes = slices.DeleteFunc(slices.Clone(next.Volumes), func(entry clustermap.Volume) bool { return entry.ID == volume })
+			next.Volumes = next.Volumes.RemoveVolume(volume)
 		})
 		c.Sleep(storagerpc.ReadLeaseDuration - time.Second)
 		require.EqualValues(t, 2, countReplicas(c))

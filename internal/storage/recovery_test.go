@@ -182,7 +182,7 @@ func TestVolumeOfUnknownMapIsKept(t *testing.T) {
 		c.AddVolume(0, 1)
 		piece := c.Write(5000).Pieces[0]
 		c.Servers[0].Process.Crash()
-		c.PublishMap(func(next *clustermap.Map) { next.Volumes, next.NextVolumeID = nil, 1 })
+		c.PublishMap(func(next *clustermap.Map) { next.Volumes, next.NextVolumeID = clustermap.VolumeList{}, 1 })
 		c.StartServer(c.Servers[0])
 		c.Sleep(5 * time.Second)
 		require.True(t, c.Servers[0].HasPiece(piece))

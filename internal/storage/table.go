@@ -113,8 +113,7 @@ func (t *replicaTable) updateVolumes(next *clustermap.Map) {
 		}
 		v.entry, v.listed = next.FindVolume(v.id), false
 	}
-	for index := range next.Volumes {
-		entry := &next.Volumes[index]
+	for entry := range next.Volumes.IterateVolumes() {
 		if !entry.HasServer(t.name) {
 			continue
 		}

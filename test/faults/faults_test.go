@@ -102,7 +102,7 @@ func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary, e
 	t.Log("\n" + report.FormatText())
 	assert.NoError(t, report.GetError())
 	current := f.WaitForBalance()
-	totals.addReport(report, int(current.NextVolumeID)-1-len(current.Volumes))
+	totals.addReport(report, int(current.NextVolumeID)-1-current.Volumes.CountVolumes())
 	if directory != "" {
 		writeDocument(t, directory+".html", report.FormatHTML)
 		writeDocument(t, filepath.Join(directory, "history.jsonl"), report.FormatHistory)

@@ -260,7 +260,7 @@ func (f *fixture) requireTwoCopies() {
 // waitForRepair returns once no volume has a replica on lost, and requires two good copies of every piece.
 func (f *fixture) waitForRepair(lost ...*process) {
 	f.WaitForMap(func(current *clustermap.Map) bool {
-		return !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
+		return !current.Volumes.HasVolume(func(volume clustermap.Volume) bool {
 			return slices.ContainsFunc(lost, func(p *process) bool { return volume.HasServer(p.Name) })
 		})
 	})

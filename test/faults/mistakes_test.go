@@ -208,9 +208,10 @@ func (f *fixture) restartWithoutDirectories(servers []*process) {
 func runHostLabelChange(f *fixture, victim *process) {
 	var partner *process
 	f.WaitForMap(func(current *clustermap.Map) bool {
-		index := slices.IndexFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.HasServer(victim.Name) })
+		volumes := current.Volumes.ListVolumes()
+		index := slices.IndexFunc(volumes, func(volume clustermap.Volume) bool { return volume.HasServer(victim.Name) })
 		if index >= 0 {
-			servers := current.Volumes[index].ListServers()
+			servers := volumes[index].ListServers()
 			partner = f.FindProcess(servers[1-slices.Index(servers[:], victim.Name)])
 		}
 		return index >= 0
@@ -218,7 +219,7 @@ func runHostLabelChange(f *fixture, victim *process) {
 	victim.Kill()
 	moved := f.startVariant(victim, func(_ *config.Config, node *config.Node) { node.Host = partner.Host })
 	f.WaitForMap(func(current *clustermap.Map) bool {
-		return current.FindStorageServer(victim.Name).Host == partner.Host && !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
+		return current.FindStorageServer(victim.Name).Host == partner.Host && !current.Volumes.HasVolume(func(volume clustermap.Volume) bool {
 			return current.FindStorageServer(volume.Replicas[0].Server).Host == current.FindStorageServer(volume.Replicas[1].Server).Host
 		})
 	})

@@ -85,6 +85,22 @@ type generator struct {
 }
 
 func (g *generator) fillValue(value reflect.Value, path string, lengthLimit int) {
+	switch typed := value.Addr().Interface().(type) {
+	case *clustermap.VolumeState:
+		*typed = clustermap.VolumeState(g.random.IntN(int(clustermap.VolumeCondemned) + 1))
+	case *clustermap.VolumeList:
+		var volumes []clustermap.Volume
+		g.fillSlice(reflect.ValueOf(&volumes).Elem(), path, lengthLimit)
+		for index := range volumes {
+			volumes[index].ID = volumes[0].ID + clustermap.VolumeID(index)
+		}
+		*typed = clustermap.NewVolumeList(volumes...)
+	default:
+		g.fillByKind(value, path, lengthLimit)
+	}
+}
+
+func (g *generator) fillByKind(value reflect.Value, path string, lengthLimit int) {
 	switch value.Kind() {
 	case reflect.Bool:
 		value.SetBool(g.random.IntN(2) == 0)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -54,6 +55,8 @@ func readSourceSchemas(t *testing.T) schemaSet {
 		return nil
 	}))
 	schemas["clustermap.Volume"] = schemas["clustermap.encodedVolume"] // The codec of a Volume converts it to that type.
+	mapFields := schemas["clustermap.Map"].Fields
+	mapFields[slices.Index(mapFields, "Volumes clustermap.VolumeList")] = "Volumes []clustermap.Volume" // The codec of a VolumeList writes such an array.
 	return schemas
 }
 

@@ -129,7 +129,7 @@ func startCollectedFixture(t *testing.T) (f *fixture, restore func(roles ...conf
 	}
 	f.waitUntil("the volumes of the backup are deleted", func() (bool, any) {
 		var extents []string
-		for _, volume := range backedUp.Volumes {
+		for volume := range backedUp.Volumes.IterateVolumes() {
 			extents = append(extents, f.listExtentFiles(volume.ListServers(), volume.ID)...)
 		}
 		return len(extents) == 0, extents

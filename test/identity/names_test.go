@@ -36,7 +36,7 @@ func TestReplacedStorageProcessExitsAndNeverRegainsItsName(t *testing.T) {
 	f.requireTwoCopies()
 	require.NoError(t, f.FindProcess("storage-2").Wipe())
 	f.WaitForMap(func(current *clustermap.Map) bool {
-		for _, volume := range current.Volumes {
+		for volume := range current.Volumes.IterateVolumes() {
 			if volume.HasServer("storage-2") {
 				return false
 			}

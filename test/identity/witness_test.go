@@ -39,7 +39,7 @@ func (f *fixture) killAndWaitForRepair(servers ...*localcluster.Process) {
 		process.Kill()
 		f.WaitForMap(func(current *clustermap.Map) bool {
 			return current.FindStorageServer(process.Name).Failed &&
-				!slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.RefersTo(process.Name) })
+				!current.Volumes.HasVolume(func(volume clustermap.Volume) bool { return volume.RefersTo(process.Name) })
 		})
 	}
 }

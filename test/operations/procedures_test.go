@@ -129,7 +129,7 @@ func TestReplaceStorageDisks(t *testing.T) {
 
 	// After a crash, second cannot prove that its open volumes are complete without first (R18).
 	cluster.WaitForMap(func(current *clustermap.Map) bool {
-		return slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
+		return current.Volumes.HasVolume(func(volume clustermap.Volume) bool {
 			return volume.State == clustermap.VolumeOpen && volume.HasServer(first.Name) && volume.HasServer(second.Name)
 		})
 	})

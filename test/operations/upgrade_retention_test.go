@@ -34,7 +34,7 @@ func TestStoreOfFormat1IsCountedAndExpires(t *testing.T) {
 	require.Equal(t, http.StatusOK, sendRequest(t, client, buildCreateRequest()).Status, "the outcome of format 1 outlasts its object")
 	require.Equal(t, http.StatusNotFound, sendRequest(t, client, s3client.Request{Method: http.MethodGet, Key: "manifest"}).Status)
 	cluster.WaitForMap(func(current *clustermap.Map) bool {
-		for _, volume := range current.Volumes {
+		for volume := range current.Volumes.IterateVolumes() {
 			if volume.ID < usedVolume && volume.State != clustermap.VolumeOpen {
 				return false
 			}

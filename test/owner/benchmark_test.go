@@ -56,7 +56,9 @@ func BenchmarkOwner(b *testing.B) {
 	})
 	cluster.NewClient("bucket")
 	cluster.WaitForBalance()
-	requests := newLoad(b, cluster.Config, cluster.WaitForMap(func(current *clustermap.Map) bool { return len(current.Buckets) > 0 && len(current.Volumes) > 0 }))
+	requests := newLoad(b, cluster.Config, cluster.WaitForMap(func(current *clustermap.Map) bool {
+		return len(current.Buckets) > 0 && current.Volumes.CountVolumes() > 0
+	}))
 	requests.runPhase(b, phase{depth: 64, isBatched: true, isDone: func(sender *connection) bool { return sender.createdCount*connectionCount >= *objectCount }})
 	for _, sender := range requests.connections {
 		sender.readableCount = sender.createdCount

@@ -67,7 +67,7 @@ type load struct {
 }
 
 func newLoad(b *testing.B, settings *config.Config, current *clustermap.Map) *load {
-	created := &load{current: current, bucket: current.Buckets[0].ID, volume: current.Volumes[0].ID}
+	created := &load{current: current, bucket: current.Buckets[0].ID, volume: current.Volumes.ListVolumes()[0].ID}
 	pools := make([]*eventloop.Pool, min(max(1, runtime.GOMAXPROCS(0)/2), connectionCount/4))
 	for index := range pools {
 		var err error

@@ -132,8 +132,8 @@ func (f *fixture) requireTwoCopiesWithout(name string) {
 }
 
 func countVolumes(current *clustermap.Map, serverName string) (count int) {
-	for index := range current.Volumes {
-		if current.Volumes[index].HasServer(serverName) {
+	for volume := range current.Volumes.IterateVolumes() {
+		if volume.HasServer(serverName) {
 			count++
 		}
 	}

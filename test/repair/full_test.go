@@ -155,6 +155,6 @@ func TestSmallSealedVolumesAreMerged(t *testing.T) {
 		f.writeObjects(30)
 		f.Restart(f.GetProcesses(config.RoleStorage)[restartCount%3])
 	}
-	f.WaitForMap(func(current *clustermap.Map) bool { return len(current.Volumes) <= 16+6 })
+	f.WaitForMap(func(current *clustermap.Map) bool { return current.Volumes.CountVolumes() <= 16+6 })
 	f.requireTwoCopiesWithout("")
 }

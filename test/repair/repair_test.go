@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -58,7 +57,7 @@ func TestPairsOnOneHostAreSeparated(t *testing.T) {
 	require.NoError(t, os.WriteFile(f.ConfigPath, settings, 0o600))
 	f.Restart(f.FindProcess("storage-3"))
 	f.WaitForMap(func(current *clustermap.Map) bool {
-		return current.FindStorageServer("storage-3").Host == "storage-1" && countVolumes(current, "storage-2") == len(current.Volumes)
+		return current.FindStorageServer("storage-3").Host == "storage-1" && countVolumes(current, "storage-2") == current.Volumes.CountVolumes()
 	})
 	f.FindProcess("storage-1").Kill()
 	f.FindProcess("storage-3").Kill()
@@ -105,7 +104,7 @@ func TestDownloadOutlastsTheCollectionOfItsVersion(t *testing.T) {
 	defer output.Body.Close()
 	require.NoError(t, f.putObject("large", 1))
 	removal := f.WaitForMap(func(current *clustermap.Map) bool {
-		return !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
+		return !current.Volumes.HasVolume(func(volume clustermap.Volume) bool {
 			return volume.ID == location.Version.Pieces[len(location.Version.Pieces)/2].Volume
 		})
 	})

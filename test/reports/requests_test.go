@@ -103,7 +103,7 @@ func TestMetricsDescribeTheClusterAndItsConnections(t *testing.T) {
 		"tenure_metadata_shards": expectExactly(shardCount / 2), `tenure_map_volumes{state="open"}`: expectExactly(status.Volumes.OpenCount),
 	})
 	f.requireValues("metadata", bounds{"tenure_controller_leading": expectExactly(1), "tenure_controller_members": expectExactly(2)})
-	f.requireValues("storage", bounds{"tenure_storage_volumes": expectExactly(2 * len(current.Volumes))})
+	f.requireValues("storage", bounds{"tenure_storage_volumes": expectExactly(2 * current.Volumes.CountVolumes())})
 
 	metadata := f.scrape("metadata")
 	for index := range 10 {

@@ -17,7 +17,7 @@ func TestEmptyVolumesOfDeadServersKeepNoDrainFromFinishing(t *testing.T) {
 	f := createFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 7, Configure: func(settings *config.Config) {
 		settings.Cluster.RepairDelay, settings.Collection.GracePeriod, settings.Collection.Interval = "1s", "2s", "500ms"
 	}}).start()
-	servers := f.WaitForMap(func(*clustermap.Map) bool { return true }).Volumes[0].ListServers()
+	servers := f.WaitForMap(func(*clustermap.Map) bool { return true }).Volumes.ListVolumes()[0].ListServers()
 	for _, name := range servers {
 		f.FindProcess(name).Kill()
 	}

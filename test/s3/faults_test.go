@@ -158,12 +158,12 @@ func (f *fixture) overwriteUntilReclaimed(write func(round int)) {
 	for round, start := 0, time.Now(); ; round++ {
 		write(round)
 		current := f.WaitForMap(func(*clustermap.Map) bool { return true })
-		for _, volume := range initial.Volumes {
+		for volume := range initial.Volumes.IterateVolumes() {
 			if found := current.FindVolume(volume.ID); found != nil && found.State != clustermap.VolumeOpen {
 				used[volume.ID] = true
 			}
 		}
-		if len(used) > 0 && !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return used[volume.ID] }) {
+		if len(used) > 0 && !current.Volumes.HasVolume(func(volume clustermap.Volume) bool { return used[volume.ID] }) {
 			return
 		}
 		require.Less(f.t, time.Since(start), 2*clustertest.ReadyTimeout, "volumes %v were not reclaimed", used)

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -154,8 +153,8 @@ func TestSpaceIsReclaimedAcrossCrashes(t *testing.T) {
 	}()
 
 	s.cluster.WaitForMap(func(current *clustermap.Map) bool {
-		return len(current.Volumes) < int(current.NextVolumeID)-1 ||
-			slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.State == clustermap.VolumeCondemned })
+		return current.Volumes.CountVolumes() < int(current.NextVolumeID)-1 ||
+			current.Volumes.HasVolume(func(volume clustermap.Volume) bool { return volume.State == clustermap.VolumeCondemned })
 	})
 	s.cluster.Restart(s.cluster.FindController())
 	s.cluster.Restart(s.cluster.FindOwner(bucketName, "upload"))

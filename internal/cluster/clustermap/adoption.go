@@ -13,7 +13,7 @@ type VolumeHolders map[VolumeID][]string
 // point into them, even for old objects, which collection moves. Collection removes those into which nothing points.
 func (d *Draft) AdoptVolumes(holders VolumeHolders) {
 	var capacityBytes int64
-	for _, volume := range d.Volumes {
+	for volume := range d.Volumes.IterateVolumes() {
 		capacityBytes = max(capacityBytes, volume.CapacityBytes)
 	}
 	for _, id := range slices.Sorted(maps.Keys(holders)) {

@@ -24,7 +24,13 @@ func ComputeDelta(previous, next *Map) Delta {
 	}
 	delta.Members, delta.RemovedMembers = diffSorted(previous.Members, next.Members, getMemberKey, isEqual)
 	delta.StorageServers, delta.RemovedStorageServers = diffSorted(previous.StorageServers, next.StorageServers, getStorageServerKey, isEqual)
-	delta.Volumes, delta.RemovedVolumes = diffSorted(previous.Volumes, next.Volumes, getVolumeKey, (*Volume).Equal)
+	for before, after := range next.Volumes.IterateChanges(previous.Volumes) {
+		if after == nil {
+			delta.RemovedVolumes = append(delta.RemovedVolumes, before.ID)
+		} else {
+			delta.Volumes = append(delta.Volumes, *after)
+		}
+	}
 	delta.Buckets, delta.RemovedBuckets = diffSorted(previous.Buckets, next.Buckets, getBucketKey, isDeepEqual)
 	delta.AccessKeys, delta.RemovedAccessKeys = diffSorted(previous.AccessKeys, next.AccessKeys, getAccessKeyKey, isDeepEqual)
 	delta.SealedLogs, delta.RemovedSealedLogs = diffSorted(previous.SealedLogs, next.SealedLogs, getIdentityKey, isEqual)
@@ -38,7 +44,7 @@ func ComputeDelta(previous, next *Map) Delta {
 }
 
 // ApplyDeltas returns the map that results from deltas, skipping those that m
-// already includes. It copies each changed list once, and shares the others with m.
+// already includes. It shares with m the unchanged volumes, and every other list that is unchanged.
 // It returns ErrOtherHistory unless deltas and m belong to one history (R32).
 func (m *Map) ApplyDeltas(deltas Deltas) (*Map, error) {
 	for len(deltas) > 0 && deltas[0].Version <= m.Version {
@@ -52,10 +58,15 @@ func (m *Map) ApplyDeltas(deltas Deltas) (*Map, error) {
 		if err := next.applyScalarsAndShards(m, &deltas[index]); err != nil {
 			return nil, err
 		}
+		for _, id := range deltas[index].RemovedVolumes {
+			next.Volumes = next.Volumes.RemoveVolume(id)
+		}
+		for _, volume := range deltas[index].Volumes {
+			next.Volumes = next.Volumes.PutVolume(volume)
+		}
 	}
 	next.Members = patchSorted(m.Members, deltas, getMemberKey, func(d *Delta) ([]Member, []IncarnationID) { return d.Members, d.RemovedMembers })
 	next.StorageServers = patchSorted(m.StorageServers, deltas, getStorageServerKey, func(d *Delta) ([]StorageServer, []string) { return d.StorageServers, d.RemovedStorageServers })
-	next.Volumes = patchSorted(m.Volumes, deltas, getVolumeKey, func(d *Delta) ([]Volume, []VolumeID) { return d.Volumes, d.RemovedVolumes })
 	next.Buckets = patchSorted(m.Buckets, deltas, getBucketKey, func(d *Delta) ([]Bucket, []BucketID) { return d.Buckets, d.RemovedBuckets })
 	next.AccessKeys = patchSorted(m.AccessKeys, deltas, getAccessKeyKey, func(d *Delta) ([]AccessKey, []string) { return d.AccessKeys, d.RemovedAccessKeys })
 	next.SealedLogs = patchSorted(m.SealedLogs, deltas, getIdentityKey, func(d *Delta) ([]IncarnationID, []IncarnationID) { return d.SealedLogs, d.RemovedSealedLogs })

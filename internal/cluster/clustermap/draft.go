@@ -33,7 +33,7 @@ func (d *Draft) IsChanged() bool {
 	base := d.base
 	return d.Controller != base.Controller || d.StorageFull != base.StorageFull || d.RequestAgeLimit != base.RequestAgeLimit ||
 		!isSameList(d.Members, base.Members) || !isSameList(d.Shards, base.Shards) ||
-		!isSameList(d.StorageServers, base.StorageServers) || !isSameList(d.Volumes, base.Volumes) ||
+		!isSameList(d.StorageServers, base.StorageServers) || d.Volumes != base.Volumes ||
 		!isSameList(d.Buckets, base.Buckets) || !isSameList(d.AccessKeys, base.AccessKeys) ||
 		!isSameList(d.SealedLogs, base.SealedLogs) || !isSameList(d.DrainedNames, base.DrainedNames) ||
 		!isSameList(d.Outcomes, base.Outcomes)

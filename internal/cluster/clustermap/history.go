@@ -96,7 +96,7 @@ func (d *Draft) AcceptLoss(abandoned Position) {
 	d.Version, d.NextVolumeID, d.NextBucketID = d.Version+lossMargin, d.NextVolumeID+lossMargin, d.NextBucketID+lossMargin
 	d.LossAcceptedAt, d.LossAcceptedBelow, d.Controller = d.Version, d.NextVolumeID, 0
 	d.RefusedTerms = nil
-	for _, volume := range d.base.Volumes {
+	for volume := range d.base.Volumes.IterateVolumes() {
 		d.DiscardCopies(volume.ID)
 	}
 	for _, member := range d.base.Members {

@@ -38,7 +38,7 @@ func (m *Map) FindMember(incarnation IncarnationID) *Member {
 
 // FindVolume returns the volume with the given ID, or nil.
 func (m *Map) FindVolume(id VolumeID) *Volume {
-	return findSorted(m.Volumes, id, getVolumeKey)
+	return m.Volumes.FindVolume(id)
 }
 
 // FindStorageServer returns the storage server with the given name, or nil.
@@ -115,7 +115,6 @@ func (m *Member) CanOwnShards() bool { return !m.Draining && !m.Isolated }
 
 func getLogSealKey(seal LogSeal) IncarnationID        { return seal.Incarnation }
 func getMemberKey(member Member) IncarnationID        { return member.Incarnation }
-func getVolumeKey(volume Volume) VolumeID             { return volume.ID }
 func getStorageServerKey(server StorageServer) string { return server.Name }
 func getBucketKey(bucket Bucket) BucketID             { return bucket.ID }
 func getAccessKeyKey(key AccessKey) string            { return key.ID }

@@ -5,7 +5,7 @@ import "time"
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Request Outcome Shard Source Term LogSeal FormerDisk
-//msgp:ignore Volume
+//msgp:ignore Volume VolumeList
 //msgp:limit arrays:1048576 maps:65536
 
 // Version numbers published maps. Versions increase, and may have gaps.
@@ -66,7 +66,7 @@ type Map struct {
 	Members        []Member // Sorted by Incarnation.
 	Shards         []Shard
 	StorageServers []StorageServer // Sorted by Name.
-	Volumes        []Volume        // Sorted by ID.
+	Volumes        VolumeList
 	NextVolumeID   VolumeID
 	// RequestAgeLimit is the controller's setting, which all owners apply, so that none accepts a retry whose
 	// outcome another has expired (R16). It is 0 in a map of format 1. Owners also refuse stamps below MinStamp.

@@ -3112,13 +3112,10 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		// string "Volumes"
 		o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
-		for za0004 := range z.Volumes {
-			o, err = z.Volumes[za0004].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Volumes", za0004)
-				return
-			}
+		o, err = z.Volumes.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Volumes")
+			return
 		}
 		// string "NextVolumeID"
 		o = append(o, 0xac, 0x4e, 0x65, 0x78, 0x74, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x49, 0x44)
@@ -3138,10 +3135,10 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Buckets"
 		o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
-		for za0005 := range z.Buckets {
-			o, err = z.Buckets[za0005].MarshalMsg(o)
+		for za0004 := range z.Buckets {
+			o, err = z.Buckets[za0004].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Buckets", za0005)
+				err = msgp.WrapError(err, "Buckets", za0004)
 				return
 			}
 		}
@@ -3151,10 +3148,10 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "AccessKeys"
 		o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
-		for za0006 := range z.AccessKeys {
-			o, err = z.AccessKeys[za0006].MarshalMsg(o)
+		for za0005 := range z.AccessKeys {
+			o, err = z.AccessKeys[za0005].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "AccessKeys", za0006)
+				err = msgp.WrapError(err, "AccessKeys", za0005)
 				return
 			}
 		}
@@ -3166,22 +3163,22 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "SealedLogs"
 		o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
-		for za0007 := range z.SealedLogs {
-			o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0007]))
+		for za0006 := range z.SealedLogs {
+			o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0006]))
 		}
 		// string "DrainedNames"
 		o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
-		for za0008 := range z.DrainedNames {
-			o = msgp.AppendString(o, z.DrainedNames[za0008])
+		for za0007 := range z.DrainedNames {
+			o = msgp.AppendString(o, z.DrainedNames[za0007])
 		}
 		// string "Outcomes"
 		o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
-		for za0009 := range z.Outcomes {
-			o, err = z.Outcomes[za0009].MarshalMsg(o)
+		for za0008 := range z.Outcomes {
+			o, err = z.Outcomes[za0008].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Outcomes", za0009)
+				err = msgp.WrapError(err, "Outcomes", za0008)
 				return
 			}
 		}
@@ -3189,10 +3186,10 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Handoffs"
 			o = append(o, 0xa8, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
-			for za0010 := range z.Handoffs {
-				o, err = z.Handoffs[za0010].MarshalMsg(o)
+			for za0009 := range z.Handoffs {
+				o, err = z.Handoffs[za0009].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Handoffs", za0010)
+					err = msgp.WrapError(err, "Handoffs", za0009)
 					return
 				}
 			}
@@ -3201,10 +3198,10 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Terms"
 			o = append(o, 0xa5, 0x54, 0x65, 0x72, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
-			for za0011 := range z.Terms {
-				o, err = z.Terms[za0011].MarshalMsg(o)
+			for za0010 := range z.Terms {
+				o, err = z.Terms[za0010].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Terms", za0011)
+					err = msgp.WrapError(err, "Terms", za0010)
 					return
 				}
 			}
@@ -3212,8 +3209,8 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "RefusedTerms"
 		o = append(o, 0xac, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.RefusedTerms)))
-		for za0012 := range z.RefusedTerms {
-			o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0012]))
+		for za0011 := range z.RefusedTerms {
+			o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0011]))
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "LossAcceptedAt"
@@ -3228,10 +3225,10 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "LogSeals"
 		o = append(o, 0xa8, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.LogSeals)))
-		for za0013 := range z.LogSeals {
-			o, err = z.LogSeals[za0013].MarshalMsg(o)
+		for za0012 := range z.LogSeals {
+			o, err = z.LogSeals[za0012].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "LogSeals", za0013)
+				err = msgp.WrapError(err, "LogSeals", za0012)
 				return
 			}
 		}
@@ -3239,10 +3236,10 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "FormerDisks"
 			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
-			for za0014 := range z.FormerDisks {
-				o, err = z.FormerDisks[za0014].MarshalMsg(o)
+			for za0013 := range z.FormerDisks {
+				o, err = z.FormerDisks[za0013].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "FormerDisks", za0014)
+					err = msgp.WrapError(err, "FormerDisks", za0013)
 					return
 				}
 			}
@@ -3383,37 +3380,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Volumes":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Volumes.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Volumes")
 				return
 			}
-			if zb0009 > zaffed733limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Volumes) >= int(zb0009) {
-				z.Volumes = (z.Volumes)[:zb0009]
-			} else {
-				z.Volumes = make([]Volume, zb0009)
-			}
-			for za0004 := range z.Volumes {
-				bts, err = z.Volumes[za0004].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Volumes", za0004)
-					return
-				}
-			}
 		case "NextVolumeID":
 			{
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "NextVolumeID")
 					return
 				}
-				z.NextVolumeID = VolumeID(zb0010)
+				z.NextVolumeID = VolumeID(zb0009)
 			}
 		case "RequestAgeLimit":
 			z.RequestAgeLimit, bts, err = msgp.ReadDurationBytes(bts)
@@ -3423,13 +3403,13 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "MinStamp":
 			{
-				var zb0011 int64
-				zb0011, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0010 int64
+				zb0010, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "MinStamp")
 					return
 				}
-				z.MinStamp = ClusterTime(zb0011)
+				z.MinStamp = ClusterTime(zb0010)
 			}
 		case "DayLength":
 			z.DayLength, bts, err = msgp.ReadDurationBytes(bts)
@@ -3444,280 +3424,280 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Buckets":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Buckets")
 				return
 			}
-			if zb0012 > zaffed733limitArrays {
+			if zb0011 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Buckets) >= int(zb0012) {
-				z.Buckets = (z.Buckets)[:zb0012]
+			if cap(z.Buckets) >= int(zb0011) {
+				z.Buckets = (z.Buckets)[:zb0011]
 			} else {
-				z.Buckets = make([]Bucket, zb0012)
+				z.Buckets = make([]Bucket, zb0011)
 			}
-			for za0005 := range z.Buckets {
-				bts, err = z.Buckets[za0005].UnmarshalMsg(bts)
+			for za0004 := range z.Buckets {
+				bts, err = z.Buckets[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Buckets", za0005)
+					err = msgp.WrapError(err, "Buckets", za0004)
 					return
 				}
 			}
 		case "NextBucketID":
 			{
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "NextBucketID")
 					return
 				}
-				z.NextBucketID = BucketID(zb0013)
+				z.NextBucketID = BucketID(zb0012)
 			}
 		case "AccessKeys":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AccessKeys")
 				return
 			}
-			if zb0014 > zaffed733limitArrays {
+			if zb0013 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AccessKeys) >= int(zb0014) {
-				z.AccessKeys = (z.AccessKeys)[:zb0014]
+			if cap(z.AccessKeys) >= int(zb0013) {
+				z.AccessKeys = (z.AccessKeys)[:zb0013]
 			} else {
-				z.AccessKeys = make([]AccessKey, zb0014)
+				z.AccessKeys = make([]AccessKey, zb0013)
 			}
-			for za0006 := range z.AccessKeys {
-				bts, err = z.AccessKeys[za0006].UnmarshalMsg(bts)
+			for za0005 := range z.AccessKeys {
+				bts, err = z.AccessKeys[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AccessKeys", za0006)
+					err = msgp.WrapError(err, "AccessKeys", za0005)
 					return
 				}
 			}
 		case "RevokedAt":
 			{
-				var zb0015 uint64
-				zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0014 uint64
+				zb0014, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RevokedAt")
 					return
 				}
-				z.RevokedAt = Version(zb0015)
+				z.RevokedAt = Version(zb0014)
 			}
 		case "SealedLogs":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SealedLogs")
 				return
 			}
-			if zb0016 > zaffed733limitArrays {
+			if zb0015 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealedLogs) >= int(zb0016) {
-				z.SealedLogs = (z.SealedLogs)[:zb0016]
+			if cap(z.SealedLogs) >= int(zb0015) {
+				z.SealedLogs = (z.SealedLogs)[:zb0015]
 			} else {
-				z.SealedLogs = make([]IncarnationID, zb0016)
+				z.SealedLogs = make([]IncarnationID, zb0015)
 			}
-			for za0007 := range z.SealedLogs {
+			for za0006 := range z.SealedLogs {
 				{
-					var zb0017 uint64
-					zb0017, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0016 uint64
+					zb0016, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "SealedLogs", za0007)
+						err = msgp.WrapError(err, "SealedLogs", za0006)
 						return
 					}
-					z.SealedLogs[za0007] = IncarnationID(zb0017)
+					z.SealedLogs[za0006] = IncarnationID(zb0016)
 				}
 			}
 		case "DrainedNames":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DrainedNames")
+				return
+			}
+			if zb0017 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.DrainedNames) >= int(zb0017) {
+				z.DrainedNames = (z.DrainedNames)[:zb0017]
+			} else {
+				z.DrainedNames = make([]string, zb0017)
+			}
+			for za0007 := range z.DrainedNames {
+				z.DrainedNames[za0007], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DrainedNames", za0007)
+					return
+				}
+			}
+		case "Outcomes":
 			var zb0018 uint32
 			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "DrainedNames")
+				err = msgp.WrapError(err, "Outcomes")
 				return
 			}
 			if zb0018 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DrainedNames) >= int(zb0018) {
-				z.DrainedNames = (z.DrainedNames)[:zb0018]
+			if cap(z.Outcomes) >= int(zb0018) {
+				z.Outcomes = (z.Outcomes)[:zb0018]
 			} else {
-				z.DrainedNames = make([]string, zb0018)
+				z.Outcomes = make([]Outcome, zb0018)
 			}
-			for za0008 := range z.DrainedNames {
-				z.DrainedNames[za0008], bts, err = msgp.ReadStringBytes(bts)
+			for za0008 := range z.Outcomes {
+				bts, err = z.Outcomes[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DrainedNames", za0008)
+					err = msgp.WrapError(err, "Outcomes", za0008)
 					return
 				}
 			}
-		case "Outcomes":
+		case "Handoffs":
 			var zb0019 uint32
 			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Outcomes")
+				err = msgp.WrapError(err, "Handoffs")
 				return
 			}
 			if zb0019 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Outcomes) >= int(zb0019) {
-				z.Outcomes = (z.Outcomes)[:zb0019]
+			if cap(z.Handoffs) >= int(zb0019) {
+				z.Handoffs = (z.Handoffs)[:zb0019]
 			} else {
-				z.Outcomes = make([]Outcome, zb0019)
+				z.Handoffs = make([]Handoff, zb0019)
 			}
-			for za0009 := range z.Outcomes {
-				bts, err = z.Outcomes[za0009].UnmarshalMsg(bts)
+			for za0009 := range z.Handoffs {
+				bts, err = z.Handoffs[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Outcomes", za0009)
+					err = msgp.WrapError(err, "Handoffs", za0009)
 					return
 				}
 			}
-		case "Handoffs":
+		case "Terms":
 			var zb0020 uint32
 			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Handoffs")
+				err = msgp.WrapError(err, "Terms")
 				return
 			}
 			if zb0020 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Handoffs) >= int(zb0020) {
-				z.Handoffs = (z.Handoffs)[:zb0020]
+			if cap(z.Terms) >= int(zb0020) {
+				z.Terms = (z.Terms)[:zb0020]
 			} else {
-				z.Handoffs = make([]Handoff, zb0020)
+				z.Terms = make([]Term, zb0020)
 			}
-			for za0010 := range z.Handoffs {
-				bts, err = z.Handoffs[za0010].UnmarshalMsg(bts)
+			for za0010 := range z.Terms {
+				bts, err = z.Terms[za0010].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Handoffs", za0010)
+					err = msgp.WrapError(err, "Terms", za0010)
 					return
 				}
 			}
-		case "Terms":
+		case "RefusedTerms":
 			var zb0021 uint32
 			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Terms")
+				err = msgp.WrapError(err, "RefusedTerms")
 				return
 			}
 			if zb0021 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Terms) >= int(zb0021) {
-				z.Terms = (z.Terms)[:zb0021]
+			if cap(z.RefusedTerms) >= int(zb0021) {
+				z.RefusedTerms = (z.RefusedTerms)[:zb0021]
 			} else {
-				z.Terms = make([]Term, zb0021)
+				z.RefusedTerms = make([]TermID, zb0021)
 			}
-			for za0011 := range z.Terms {
-				bts, err = z.Terms[za0011].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Terms", za0011)
-					return
-				}
-			}
-		case "RefusedTerms":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RefusedTerms")
-				return
-			}
-			if zb0022 > zaffed733limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.RefusedTerms) >= int(zb0022) {
-				z.RefusedTerms = (z.RefusedTerms)[:zb0022]
-			} else {
-				z.RefusedTerms = make([]TermID, zb0022)
-			}
-			for za0012 := range z.RefusedTerms {
+			for za0011 := range z.RefusedTerms {
 				{
-					var zb0023 uint64
-					zb0023, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0022 uint64
+					zb0022, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RefusedTerms", za0012)
+						err = msgp.WrapError(err, "RefusedTerms", za0011)
 						return
 					}
-					z.RefusedTerms[za0012] = TermID(zb0023)
+					z.RefusedTerms[za0011] = TermID(zb0022)
 				}
 			}
 		case "LossAcceptedAt":
 			{
-				var zb0024 uint64
-				zb0024, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0023 uint64
+				zb0023, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LossAcceptedAt")
 					return
 				}
-				z.LossAcceptedAt = Version(zb0024)
+				z.LossAcceptedAt = Version(zb0023)
 			}
 		case "LossAcceptedBelow":
 			{
-				var zb0025 uint32
-				zb0025, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LossAcceptedBelow")
 					return
 				}
-				z.LossAcceptedBelow = VolumeID(zb0025)
+				z.LossAcceptedBelow = VolumeID(zb0024)
 			}
 		case "LogSeals":
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LogSeals")
+				return
+			}
+			if zb0025 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.LogSeals) >= int(zb0025) {
+				z.LogSeals = (z.LogSeals)[:zb0025]
+			} else {
+				z.LogSeals = make([]LogSeal, zb0025)
+			}
+			for za0012 := range z.LogSeals {
+				bts, err = z.LogSeals[za0012].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LogSeals", za0012)
+					return
+				}
+			}
+		case "FormerDisks":
 			var zb0026 uint32
 			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "LogSeals")
+				err = msgp.WrapError(err, "FormerDisks")
 				return
 			}
 			if zb0026 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.LogSeals) >= int(zb0026) {
-				z.LogSeals = (z.LogSeals)[:zb0026]
+			if cap(z.FormerDisks) >= int(zb0026) {
+				z.FormerDisks = (z.FormerDisks)[:zb0026]
 			} else {
-				z.LogSeals = make([]LogSeal, zb0026)
+				z.FormerDisks = make([]FormerDisk, zb0026)
 			}
-			for za0013 := range z.LogSeals {
-				bts, err = z.LogSeals[za0013].UnmarshalMsg(bts)
+			for za0013 := range z.FormerDisks {
+				bts, err = z.FormerDisks[za0013].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "LogSeals", za0013)
-					return
-				}
-			}
-		case "FormerDisks":
-			var zb0027 uint32
-			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "FormerDisks")
-				return
-			}
-			if zb0027 > zaffed733limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.FormerDisks) >= int(zb0027) {
-				z.FormerDisks = (z.FormerDisks)[:zb0027]
-			} else {
-				z.FormerDisks = make([]FormerDisk, zb0027)
-			}
-			for za0014 := range z.FormerDisks {
-				bts, err = z.FormerDisks[za0014].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FormerDisks", za0014)
+					err = msgp.WrapError(err, "FormerDisks", za0013)
 					return
 				}
 			}
@@ -3747,41 +3727,37 @@ func (z *Map) Msgsize() (s int) {
 	for za0003 := range z.StorageServers {
 		s += z.StorageServers[za0003].Msgsize()
 	}
-	s += 8 + msgp.ArrayHeaderSize
-	for za0004 := range z.Volumes {
-		s += z.Volumes[za0004].Msgsize()
-	}
-	s += 13 + msgp.Uint32Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 10 + msgp.DurationSize + 12 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
-	for za0005 := range z.Buckets {
-		s += z.Buckets[za0005].Msgsize()
+	s += 8 + z.Volumes.Msgsize() + 13 + msgp.Uint32Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 10 + msgp.DurationSize + 12 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
+	for za0004 := range z.Buckets {
+		s += z.Buckets[za0004].Msgsize()
 	}
 	s += 13 + msgp.Uint32Size + 11 + msgp.ArrayHeaderSize
-	for za0006 := range z.AccessKeys {
-		s += z.AccessKeys[za0006].Msgsize()
+	for za0005 := range z.AccessKeys {
+		s += z.AccessKeys[za0005].Msgsize()
 	}
 	s += 10 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize + (len(z.SealedLogs) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize
-	for za0008 := range z.DrainedNames {
-		s += msgp.StringPrefixSize + len(z.DrainedNames[za0008])
+	for za0007 := range z.DrainedNames {
+		s += msgp.StringPrefixSize + len(z.DrainedNames[za0007])
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0009 := range z.Outcomes {
-		s += z.Outcomes[za0009].Msgsize()
+	for za0008 := range z.Outcomes {
+		s += z.Outcomes[za0008].Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0010 := range z.Handoffs {
-		s += z.Handoffs[za0010].Msgsize()
+	for za0009 := range z.Handoffs {
+		s += z.Handoffs[za0009].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0011 := range z.Terms {
-		s += z.Terms[za0011].Msgsize()
+	for za0010 := range z.Terms {
+		s += z.Terms[za0010].Msgsize()
 	}
 	s += 13 + msgp.ArrayHeaderSize + (len(z.RefusedTerms) * (msgp.Uint64Size)) + 15 + msgp.Uint64Size + 18 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize
-	for za0013 := range z.LogSeals {
-		s += z.LogSeals[za0013].Msgsize()
+	for za0012 := range z.LogSeals {
+		s += z.LogSeals[za0012].Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0014 := range z.FormerDisks {
-		s += z.FormerDisks[za0014].Msgsize()
+	for za0013 := range z.FormerDisks {
+		s += z.FormerDisks[za0013].Msgsize()
 	}
 	return
 }

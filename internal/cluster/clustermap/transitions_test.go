@@ -143,17 +143,17 @@ func TestReplicaMovesOnlyIfTheVolumeIsUnchanged(t *testing.T) {
 		draft.AddVolume(clustermap.ClassStable, []string{"node-0", "node-1"}, 1)
 		draft.AddVolume(clustermap.ClassStable, []string{"node-0", "node-2"}, 1)
 	})
-	require.Len(t, open.Volumes, 1, "node-0 and node-1 share a host")
-	require.False(t, clustermap.NewDraft(open).ReplaceReplica(open.Volumes[0], "node-2", "node-4"))
+	require.Equal(t, 1, open.Volumes.CountVolumes(), "node-0 and node-1 share a host")
+	require.False(t, clustermap.NewDraft(open).ReplaceReplica(open.Volumes.ListVolumes()[0], "node-2", "node-4"))
 
 	sealed := applyTransition(open, func(draft *clustermap.Draft) { draft.SealVolume(1) })
 	discarded := applyTransition(sealed, func(draft *clustermap.Draft) { draft.DiscardCopies(1) })
-	require.False(t, clustermap.NewDraft(discarded).ReplaceReplica(sealed.Volumes[0], "node-2", "node-4"))
+	require.False(t, clustermap.NewDraft(discarded).ReplaceReplica(sealed.Volumes.ListVolumes()[0], "node-2", "node-4"))
 	draft := clustermap.NewDraft(sealed)
-	require.False(t, draft.ReplaceReplica(sealed.Volumes[0], "node-2", "node-1"))
-	require.True(t, draft.ReplaceReplica(sealed.Volumes[0], "node-2", "node-4"))
-	require.Equal(t, []string{"node-0", "node-4"}, draft.Volumes[0].ListServers())
-	require.Equal(t, draft.Version, draft.Volumes[0].ChangedAt)
+	require.False(t, draft.ReplaceReplica(sealed.Volumes.ListVolumes()[0], "node-2", "node-1"))
+	require.True(t, draft.ReplaceReplica(sealed.Volumes.ListVolumes()[0], "node-2", "node-4"))
+	require.Equal(t, []string{"node-0", "node-4"}, draft.Volumes.ListVolumes()[0].ListServers())
+	require.Equal(t, draft.Version, draft.Volumes.ListVolumes()[0].ChangedAt)
 }
 
 func applyRandomTransition(t *rapid.T, draft *clustermap.Draft, history []*clustermap.Map) {
@@ -211,7 +211,7 @@ func checkInvariants(t *rapid.T, previous, next *clustermap.Map) {
 			require.True(t, shard.Source.Kind != clustermap.SourceEmpty || before.Source.Kind == clustermap.SourceEmpty)
 		}
 	}
-	for _, volume := range next.Volumes {
+	for volume := range next.Volumes.IterateVolumes() {
 		hosts := map[string]bool{}
 		for _, replica := range volume.Replicas {
 			hosts[next.FindStorageServer(replica.Server).Host] = true
@@ -219,7 +219,7 @@ func checkInvariants(t *rapid.T, previous, next *clustermap.Map) {
 		require.Len(t, hosts, len(volume.Replicas))
 		if before := previous.FindVolume(volume.ID); before == nil {
 			require.GreaterOrEqual(t, volume.ID, previous.NextVolumeID)
-		} else if !before.Equal(&volume) {
+		} else if !before.Equal(volume) {
 			require.GreaterOrEqual(t, volume.State, before.State)
 			require.Equal(t, next.Version, volume.ChangedAt)
 		}

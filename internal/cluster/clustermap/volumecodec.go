@@ -52,6 +52,9 @@ func (v *Volume) UnmarshalMsg(input []byte) ([]byte, error) {
 		return nil, fmt.Errorf("volume %d has %d servers and %d disks, expected equal counts of at most %d",
 			encoded.ID, len(encoded.Servers), len(encoded.Disks), MaxReplicaCount)
 	}
+	if VolumeState(encoded.State) >= volumeStateCount {
+		return nil, fmt.Errorf("volume %d has state=%d, expected less than %d", encoded.ID, encoded.State, volumeStateCount)
+	}
 	*v = Volume{
 		ID: VolumeID(encoded.ID), State: VolumeState(encoded.State), Class: VolumeClass(encoded.Class), Lost: encoded.Lost,
 		CapacityBytes: encoded.CapacityBytes, ChangedAt: Version(encoded.ChangedAt), StateSince: ClusterTime(encoded.StateSince),

@@ -7,7 +7,7 @@ import (
 
 // IsDrainFinished reports whether server is draining, and no volume refers to it. An operator may remove its disk at any time.
 func (m *Map) IsDrainFinished(server *StorageServer) bool {
-	return server.Draining && !slices.ContainsFunc(m.Volumes, func(volume Volume) bool { return volume.RefersTo(server.Name) })
+	return server.Draining && !m.Volumes.RefersTo(server.Name)
 }
 
 // RegisterStorageServer gives server.Name to the process with server.BootID, if
@@ -103,7 +103,7 @@ func (d *Draft) putVolume(volume Volume) {
 		volume.StateSince = d.ClusterTime
 	}
 	volume.ChangedAt = d.Version
-	putSorted(&d.Volumes, d.base.Volumes, volume, getVolumeKey)
+	d.Volumes = d.Volumes.PutVolume(volume)
 }
 
 // SealVolume seals an open volume.
@@ -124,7 +124,7 @@ func (d *Draft) advanceVolume(id VolumeID, from, to VolumeState) {
 func (d *Draft) RemoveVolumes(ids ...VolumeID) {
 	for _, id := range ids {
 		if volume := d.FindVolume(id); volume != nil && volume.State == VolumeCondemned {
-			removeSorted(&d.Volumes, d.base.Volumes, id, getVolumeKey)
+			d.Volumes = d.Volumes.RemoveVolume(id)
 		}
 	}
 }

@@ -128,9 +128,11 @@ func TestVolumeTransitionsKeepInvariantsAndChangeNoPublishedList(t *testing.T) {
 		encoded := [][]byte{encodeMap(t, history[0])}
 		for range 30 {
 			previous := history[len(history)-1]
-			next := applyTransition(previous, func(draft *clustermap.Draft) { applyRandomVolumeTransition(t, draft, previous.Volumes[0]) })
+			next := applyTransition(previous, func(draft *clustermap.Draft) {
+				applyRandomVolumeTransition(t, draft, previous.Volumes.ListVolumes()[0])
+			})
 			checkInvariants(t, previous, next)
-			volume := next.Volumes[0]
+			volume := next.Volumes.ListVolumes()[0]
 			names := slices.Sorted(slices.Values(append(volume.ListServers(), volume.FormerServers...)))
 			require.Len(t, volume.Replicas, replicaCount)
 			require.Less(t, len(volume.FormerServers), replicaCount)

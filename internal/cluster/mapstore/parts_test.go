@@ -32,7 +32,7 @@ func newMapAtLimits() *clustermap.Map {
 	}
 	name := largest.DrainedNames[0]
 	for index := range controllerrpc.MaxVolumeCount {
-		largest.Volumes = append(largest.Volumes, clustermap.Volume{
+		largest.Volumes = largest.Volumes.PutVolume(clustermap.Volume{
 			ID: clustermap.VolumeID(index + 1), Replicas: clustermaptest.NewReplicas(name, name), FormerServers: []string{name}, CapacityBytes: 1 << 40,
 		})
 	}

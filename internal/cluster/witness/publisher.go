@@ -50,8 +50,7 @@ func listWitnesses(current *clustermap.Map, minDowntime time.Duration) (witnesse
 func listCandidates(current *clustermap.Map, minDowntime time.Duration) (candidates []*clustermap.StorageServer) {
 	for index := range current.StorageServers {
 		listed := &current.StorageServers[index]
-		isReplaced := listed.Failed && listed.Downtime >= minDowntime &&
-			!slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.HasServer(listed.Name) })
+		isReplaced := listed.Failed && listed.Downtime >= minDowntime && current.Volumes.CountReplicas(listed.Name) == 0
 		if !listed.Lost && !listed.Draining && !isReplaced {
 			candidates = append(candidates, listed)
 		}

@@ -112,7 +112,7 @@ func MeasureLimits(current *clustermap.Map, gatewayCount int, nowMilliseconds in
 		}
 	}
 	return []LimitUsage{
-		{LimitVolumes, int64(len(current.Volumes)), MaxVolumeCount},
+		{LimitVolumes, int64(current.Volumes.CountVolumes()), MaxVolumeCount},
 		{LimitVolumeIDs, int64(current.NextVolumeID), MaxID},
 		{LimitBuckets, int64(len(current.Buckets)), MaxBucketCount},
 		{LimitBucketIDs, int64(current.NextBucketID), MaxID},

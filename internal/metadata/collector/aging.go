@@ -20,18 +20,15 @@ const (
 // selectAgingVolumes returns open volumes to seal although they are not full. A volume is freed when its
 // newest object expires, so at a low rate of writes it would otherwise hold expired data for most of its life.
 func selectAgingVolumes(current *clustermap.Map, counts *volumeCounts, activity map[clustermap.VolumeID]volumeActivity) (aging []clustermap.VolumeID) {
-	openCount := 0
-	for index := range current.Volumes {
-		if volume := &current.Volumes[index]; volume.State == clustermap.VolumeOpen {
-			observed, lifetime := activity[volume.ID], counts.volumes[volume.ID].Lifetime
-			// A smaller volume would be merged with others once it is sealed.
-			isLarge := observed.storedBytes >= volume.CapacityBytes/smallVolumeDivisor
-			if openCount++; isLarge && lifetime > 0 && current.ClusterTime-observed.firstActive > lifetime/agingDivisor {
-				aging = append(aging, volume.ID)
-			}
+	for volume := range current.Volumes.IterateVolumes(clustermap.VolumeOpen) {
+		observed, lifetime := activity[volume.ID], counts.volumes[volume.ID].Lifetime
+		// A smaller volume would be merged with others once it is sealed.
+		isLarge := observed.storedBytes >= volume.CapacityBytes/smallVolumeDivisor
+		if isLarge && lifetime > 0 && current.ClusterTime-observed.firstActive > lifetime/agingDivisor {
+			aging = append(aging, volume.ID)
 		}
 	}
-	return aging[:min(len(aging), max(openCount/maxSealedDivisor, 1))]
+	return aging[:min(len(aging), max(current.Volumes.CountVolumes(clustermap.VolumeOpen)/maxSealedDivisor, 1))]
 }
 
 // deferExpiring removes the candidates that a cutoff will free next. Refreshes empty them in
@@ -39,8 +36,8 @@ func selectAgingVolumes(current *clustermap.Map, counts *volumeCounts, activity 
 func deferExpiring(candidates []candidate, current *clustermap.Map, counts *volumeCounts) []candidate {
 	var openCounts [clustermap.ClassCount]int
 	var sealed [clustermap.ClassCount][]clustermap.VolumeID // Oldest first.
-	for index := range current.Volumes {
-		switch volume := &current.Volumes[index]; {
+	for volume := range current.Volumes.IterateVolumes() {
+		switch {
 		case volume.Class < clustermap.ClassExpiring || volume.Class >= clustermap.ClassCount:
 		case volume.State == clustermap.VolumeOpen:
 			openCounts[volume.Class]++
@@ -84,9 +81,9 @@ func deferScan(candidates []candidate, counts *volumeCounts, options *Options) [
 // for a new plan have been overdue. Both outlast a controller. startedAt stands in for a time that is not known.
 func (o *Options) measureLag(current *clustermap.Map, plannedAt, startedAt clustermap.ClusterTime) time.Duration {
 	oldest := cmp.Or(plannedAt, startedAt).Add(2*o.Interval + o.CallTimeout)
-	for index := range current.Volumes {
+	for volume := range current.Volumes.IterateVolumes(clustermap.VolumeCondemned) {
 		// A lost volume waits for an operator, and has an alert of its own.
-		if volume := &current.Volumes[index]; volume.State == clustermap.VolumeCondemned && !volume.Lost {
+		if !volume.Lost {
 			oldest = min(oldest, cmp.Or(volume.StateSince, startedAt))
 		}
 	}

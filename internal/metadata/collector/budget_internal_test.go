@@ -14,7 +14,7 @@ func countCondemned(servers []string, liveBytes int64, hostBytes [2]int64) int {
 	current, counts := &clustermap.Map{StorageFull: true, Members: make([]clustermap.Member, 1)}, &volumeCounts{volumes: map[clustermap.VolumeID]volumeUsage{}}
 	activity := map[clustermap.VolumeID]volumeActivity{}
 	for id := range clustermap.VolumeID(20) {
-		current.Volumes = append(current.Volumes, clustermap.Volume{
+		current.Volumes = current.Volumes.PutVolume(clustermap.Volume{
 			ID: id, State: clustermap.VolumeSealed, Replicas: clustermaptest.NewReplicas(servers...), CapacityBytes: 100,
 		})
 		counts.volumes[id], activity[id] = volumeUsage{LiveBytes: liveBytes}, volumeActivity{storedBytes: 100, isMeasured: true}

@@ -51,10 +51,8 @@ func getControllerID(current *clustermap.Map) uint64 { return uint64(current.Con
 
 // getLastCondemnation returns the version that last changed a condemned volume, or 0.
 func getLastCondemnation(current *clustermap.Map) (version uint64) {
-	for index := range current.Volumes {
-		if volume := &current.Volumes[index]; volume.State == clustermap.VolumeCondemned {
-			version = max(version, uint64(volume.ChangedAt))
-		}
+	for volume := range current.Volumes.IterateVolumes(clustermap.VolumeCondemned) {
+		version = max(version, uint64(volume.ChangedAt))
 	}
 	return version
 }

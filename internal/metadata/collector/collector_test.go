@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/object"
 )
 
@@ -51,7 +52,9 @@ func TestRemovalWaitsForOwnerWithStaleMap(t *testing.T) {
 		id := c.sealOpenVolume()
 		c.owners[1].isMapStale = true
 		c.changeMap(func(draft *clustermap.Map) {
-			draft.Volumes[0].State, draft.Volumes[0].ChangedAt = clustermap.VolumeCondemned, draft.Version
+			clustermaptest.EditVolume(draft, 1, func(volume *clustermap.Volume) {
+				volume.State, volume.ChangedAt = clustermap.VolumeCondemned, draft.Version
+			})
 		})
 		c.requireLastingState(id, clustermap.VolumeCondemned)
 		c.owners[1].putEntry(late)

@@ -24,9 +24,8 @@ type confirmationTable struct {
 func (c *confirmationTable) recordReport(current *clustermap.Map, report *usageReport) (isComplete bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for index := range current.Volumes {
-		volume := &current.Volumes[index]
-		if volume.State != clustermap.VolumeCondemned || report.hasVolume(volume.ID) {
+	for volume := range current.Volumes.IterateVolumes(clustermap.VolumeCondemned) {
+		if report.hasVolume(volume.ID) {
 			continue
 		}
 		if c.isConfirmed[volume.ID] == nil {
@@ -73,9 +72,9 @@ func (p *volumePlanner) removeVolumes() {
 	}
 	var removedCount int
 	_, err := p.Controller.Submit(func(draft *clustermap.Draft) {
-		previousCount := len(draft.Volumes)
+		previousCount := draft.Volumes.CountVolumes()
 		draft.RemoveVolumes(removable...)
-		removedCount = previousCount - len(draft.Volumes)
+		removedCount = previousCount - draft.Volumes.CountVolumes()
 	})
 	if err != nil {
 		p.recordFailure(slog.LevelInfo, "publishing removed volumes failed", err)

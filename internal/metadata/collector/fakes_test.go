@@ -89,7 +89,7 @@ func runFakeCluster(t *testing.T, options Options, scenario func(*fakeCluster)) 
 	require.NoError(t, simulator.Run(1, simulation, func(s *simulator.Simulator) {
 		c := &fakeCluster{Simulator: s, t: t, volumes: map[clustermap.VolumeID][]byte{}, current: &clustermap.Map{
 			Version: 1, Controller: 1, NextVolumeID: 2, NextBucketID: testBucket + 1,
-			Volumes: []clustermap.Volume{{ID: 1}},
+			Volumes: clustermap.NewVolumeList(clustermap.Volume{ID: 1}),
 			Buckets: []clustermap.Bucket{{ID: testBucket}},
 			// One process answers for two hosts, since relocation needs space on two.
 			StorageServers: []clustermap.StorageServer{{Node: clustermap.Node{Name: "storage", Address: "storage"}}, {Node: clustermap.Node{Name: "storage", Address: "storage", Host: "second"}}},
@@ -129,7 +129,7 @@ func runFakeCluster(t *testing.T, options Options, scenario func(*fakeCluster)) 
 
 func (c *fakeCluster) getStorageStatus(*storagerpc.StatusRequest) (*storagerpc.Status, error) {
 	status := &storagerpc.Status{FreeBytes: 1 << 30}
-	for _, volume := range c.current.Volumes {
+	for volume := range c.current.Volumes.IterateVolumes() {
 		status.Volumes = append(status.Volumes, storagerpc.VolumeStatus{ID: volume.ID, UsedBytes: int64(len(c.volumes[volume.ID]))})
 	}
 	return status, nil
@@ -148,10 +148,11 @@ func (c *fakeCluster) Submit(transition func(*clustermap.Draft)) (*clustermap.Ma
 func (c *fakeCluster) changeMap(change func(draft *clustermap.Map)) {
 	draft := *c.current
 	draft.Version++
-	draft.Volumes, draft.Buckets, draft.Shards = slices.Clone(draft.Volumes), slices.Clone(draft.Buckets), slices.Clone(draft.Shards)
+	draft.Buckets, draft.Shards = slices.Clone(draft.Buckets), slices.Clone(draft.Shards)
 	change(&draft)
-	if len(draft.Volumes) == 0 || draft.Volumes[len(draft.Volumes)-1].State != clustermap.VolumeOpen {
-		draft.Volumes, draft.NextVolumeID = append(draft.Volumes, clustermap.Volume{ID: draft.NextVolumeID, StateSince: draft.ClusterTime}), draft.NextVolumeID+1
+	if volumes := draft.Volumes.ListVolumes(); len(volumes) == 0 || volumes[len(volumes)-1].State != clustermap.VolumeOpen {
+		draft.Volumes = draft.Volumes.PutVolume(clustermap.Volume{ID: draft.NextVolumeID, StateSince: draft.ClusterTime})
+		draft.NextVolumeID++
 	}
 	c.current = &draft
 	for _, owner := range c.owners {
@@ -173,8 +174,9 @@ func (c *fakeCluster) getOpenVolume() clustermap.VolumeID { return c.current.Nex
 func (c *fakeCluster) sealOpenVolume() clustermap.VolumeID {
 	id := c.getOpenVolume()
 	c.changeMap(func(draft *clustermap.Map) {
-		volume := draft.FindVolume(id)
-		volume.State, volume.ChangedAt, volume.StateSince = clustermap.VolumeSealed, draft.Version, draft.ClusterTime
+		clustermaptest.EditVolume(draft, id, func(volume *clustermap.Volume) {
+			volume.State, volume.ChangedAt, volume.StateSince = clustermap.VolumeSealed, draft.Version, draft.ClusterTime
+		})
 	})
 	return id
 }

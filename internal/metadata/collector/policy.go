@@ -90,8 +90,7 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 	var candidates, small []candidate
 	var backlogBytes, repairBytes int64
 	budget := degradedBudget{space: space, isSpaceShort: space.isShort(current), hostBytes: space.hostBytes}
-	for index := range current.Volumes {
-		volume := &current.Volumes[index]
+	for volume := range current.Volumes.IterateVolumes() {
 		observed := activity[volume.ID]
 		usage := candidate{volume, observed.storedBytes, counts.volumes[volume.ID].LiveBytes}
 		result.storedBytes, result.liveBytes = result.storedBytes+usage.storedBytes, result.liveBytes+usage.liveBytes
@@ -116,7 +115,7 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 	if !space.isShort(current) {
 		candidates = deferScan(deferExpiring(candidates, current, counts), counts, options)
 	}
-	if len(small) > max(minSmallVolumeCount, len(current.Volumes)/smallVolumeShareDivisor) {
+	if len(small) > max(minSmallVolumeCount, current.Volumes.CountVolumes()/smallVolumeShareDivisor) {
 		candidates = append(candidates, small...)
 	}
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.getLiveRatio(), right.getLiveRatio()) })

@@ -56,8 +56,8 @@ func (r *relocator) evacuateVolumes() {
 	}
 	maps.DeleteFunc(r.retryTimes, func(_ clustermap.VolumeID, retryTime time.Duration) bool { return retryTime <= runtime.Now() })
 	var condemned []clustermap.VolumeID
-	for index := range current.Volumes {
-		if volume := &current.Volumes[index]; volume.State == clustermap.VolumeCondemned && r.retryTimes[volume.ID] == 0 {
+	for volume := range current.Volumes.IterateVolumes(clustermap.VolumeCondemned) {
+		if r.retryTimes[volume.ID] == 0 {
 			condemned = append(condemned, volume.ID)
 		}
 	}

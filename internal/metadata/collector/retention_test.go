@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/metadata"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/metadata/metadatarpc"
@@ -177,10 +178,11 @@ func TestOldestVolumesOfACacheAreLeftToEviction(t *testing.T) {
 	current, _ := newCache(clustermap.BucketLimits{CacheBytes: 5000})
 	counts, activity := &volumeCounts{volumes: map[clustermap.VolumeID]volumeUsage{}, countedAt: hour}, map[clustermap.VolumeID]volumeActivity{}
 	for id := clustermap.VolumeID(1); id <= 11; id++ {
-		current.Volumes = append(current.Volumes, clustermap.Volume{ID: id, State: clustermap.VolumeSealed, Class: clustermap.ClassExpiring})
+		current.Volumes = current.Volumes.PutVolume(clustermap.Volume{ID: id, State: clustermap.VolumeSealed, Class: clustermap.ClassExpiring})
 		counts.volumes[id], activity[id] = volumeUsage{LiveBytes: 50, Lifetime: hour}, volumeActivity{storedBytes: 100, isMeasured: true}
 	}
-	counts.volumes[1], current.Volumes[10].State = volumeUsage{}, clustermap.VolumeOpen
+	counts.volumes[1] = volumeUsage{}
+	clustermaptest.SetVolumeState(current, 11, clustermap.VolumeOpen)
 	current.Members = make([]clustermap.Member, 1)
 	listCondemned := func() []clustermap.VolumeID {
 		return buildPlan(current, counts, activity, storageSpace{relocatableBytes: 1 << 20}, new(GetDefaultOptions())).condemned
@@ -206,7 +208,7 @@ func TestChangedPartLeavesItsVolumeUnproven(t *testing.T) {
 		part.UploadID, part.PartNumber = "upload", 1
 		owner.putEntry(part)
 		c.Sleep(time.Second)
-		c.changeMap(func(draft *clustermap.Map) { draft.Volumes[0].State = clustermap.VolumeCondemned })
+		c.changeMap(func(draft *clustermap.Map) { clustermaptest.SetVolumeState(draft, 1, clustermap.VolumeCondemned) })
 		c.beforeOpen = func() { // The upload is completed meanwhile.
 			delete(owner.entries, part.Key)
 			c.beforeOpen = nil
@@ -271,7 +273,9 @@ func TestScanEndsOnceItsShardHasMoved(t *testing.T) {
 				c.owners[0].putEntry(c.uploadBody(fmt.Sprint(number)))
 			}
 			id, shared, copyCount := c.sealOpenVolume(), c.owners[0].collector.shared, 0
-			c.changeMap(func(draft *clustermap.Map) { draft.FindVolume(id).Lost = isLost })
+			c.changeMap(func(draft *clustermap.Map) {
+				clustermaptest.EditVolume(draft, id, func(volume *clustermap.Volume) { volume.Lost = isLost })
+			})
 			c.owners[0].relocationError, c.beforeOpen = commitlog.ErrFenced, func() { copyCount++ }
 			shards := newRelocator(shared, newScanner(shared), nil)
 			packer := &piecePacker{relocator: shards}

@@ -151,7 +151,7 @@ func (p *volumePlanner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clu
 	if err != nil {
 		p.Logger.Debug("reading volume sizes failed", "error", err)
 	}
-	sizes = make(map[clustermap.VolumeID]int64, len(current.Volumes))
+	sizes = make(map[clustermap.VolumeID]int64, current.Volumes.CountVolumes())
 	hostBytes, exclusiveBytes := map[string]int64{}, map[string]int64{}
 	space.hostBytes, space.serverHosts, space.isUnusable = hostBytes, map[string]string{}, map[string]bool{}
 	for index, status := range statuses {
@@ -194,8 +194,8 @@ func computeRelocatableBytes(hostBytes []int64) int64 {
 // updateActivity dates each volume's last write. It takes that from the map for a volume that it has not seen
 // before, so a new controller continues its predecessor's grace periods.
 func (p *volumePlanner) updateActivity(current *clustermap.Map, sizes map[clustermap.VolumeID]int64, uploadVolumes map[clustermap.VolumeID]bool) {
-	updated := make(map[clustermap.VolumeID]volumeActivity, len(current.Volumes))
-	for _, volume := range current.Volumes {
+	updated := make(map[clustermap.VolumeID]volumeActivity, current.Volumes.CountVolumes())
+	for volume := range current.Volumes.IterateVolumes() {
 		observed, isKnown := p.activity[volume.ID]
 		if !isKnown {
 			observed.firstActive, observed.lastActive = volume.StateSince, volume.StateSince

@@ -160,17 +160,12 @@ func (t *Table) PruneSlots(current *clustermap.Map) {
 // is deleted, or a cutoff over the group's whole prefix exceeds its maximum (R22).
 func (t *Table) PruneRows(current *clustermap.Map) {
 	for index := range t.Groups {
-		group, volumes := &t.Groups[index], current.Volumes
+		group := &t.Groups[index]
 		cutoff := group.Key.GetCutoff(current)
 		group.Volumes = slices.DeleteFunc(group.Volumes, func(row VolumeRow) bool {
-			if len(volumes) > 0 && volumes[0].ID < row.ID {
-				position, _ := slices.BinarySearchFunc(volumes, row.ID, func(volume clustermap.Volume, id clustermap.VolumeID) int { return cmp.Compare(volume.ID, id) })
-				volumes = volumes[position:]
-			}
-			if len(volumes) == 0 || volumes[0].ID != row.ID {
+			if current.FindVolume(row.ID) == nil {
 				return row.ID < current.NextVolumeID
 			}
-			volumes = volumes[1:]
 			return row.Newest < cutoff
 		})
 	}

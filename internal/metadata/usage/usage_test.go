@@ -14,7 +14,7 @@ func newTestMap() *clustermap.Map {
 	current := &clustermap.Map{NextBucketID: 2, NextVolumeID: 100, Buckets: []clustermap.Bucket{{ID: 1}}}
 	current.Buckets[0].Retention.Groups = []clustermap.Group{{Prefix: "a"}, {Prefix: "ab"}}
 	for id := range clustermap.VolumeID(100) {
-		current.Volumes = append(current.Volumes, clustermap.Volume{ID: id})
+		current.Volumes = current.Volumes.PutVolume(clustermap.Volume{ID: id})
 	}
 	return current
 }

@@ -177,9 +177,9 @@ func (s *Status) selectVolumes(current *clustermap.Map, predicate func(servers [
 	}
 	isSelected := map[string]bool{}
 	var servers []*NodeStatus
-	for index := range current.Volumes {
+	for volume := range current.Volumes.IterateVolumes() {
 		servers = servers[:0]
-		for _, replica := range current.Volumes[index].Replicas {
+		for _, replica := range volume.Replicas {
 			servers = append(servers, s.FindNode(replica.Server))
 		}
 		if slices.Contains(servers, nil) || !predicate(servers) {
@@ -337,7 +337,7 @@ func (s *Status) addRedundancyProblems(source *snapshot) {
 	}
 	if volumes.UnmergedCount > 0 {
 		isFormer := map[string]bool{}
-		for _, volume := range source.current.Volumes {
+		for volume := range source.current.Volumes.IterateVolumes() {
 			for _, name := range volume.FormerServers {
 				isFormer[name] = true
 			}

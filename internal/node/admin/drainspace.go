@@ -46,7 +46,7 @@ func (s *Status) checkDrainSpace(drained *NodeStatus) error {
 // sumBytesByPartnerHost estimates the size of the replicas on the servers in meanVolumeBytes, by the host of each other replica that stays.
 func (s *Status) sumBytesByPartnerHost(meanVolumeBytes map[string]int64) map[string]int64 {
 	byteCounts := map[string]int64{}
-	for _, volume := range s.listedVolumes {
+	for volume := range s.listedVolumes.IterateVolumes() {
 		var movedBytes int64
 		for _, replica := range volume.Replicas {
 			movedBytes += meanVolumeBytes[replica.Server]

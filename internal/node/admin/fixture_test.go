@@ -52,9 +52,9 @@ func newFixture(t *testing.T, size shape) *fixture {
 	}
 	for index := range size.storageCount * volumesPerServer / 2 {
 		servers := [2]string{fmt.Sprintf("storage-%d", index%size.storageCount+1), fmt.Sprintf("storage-%d", (index+1)%size.storageCount+1)}
-		f.current.Volumes = append(f.current.Volumes, clustermap.Volume{ID: clustermap.VolumeID(index + 1), Replicas: clustermaptest.NewReplicas(servers[:]...)})
+		f.current.Volumes = f.current.Volumes.PutVolume(clustermap.Volume{ID: clustermap.VolumeID(index + 1), Replicas: clustermaptest.NewReplicas(servers[:]...)})
 	}
-	f.controller.Volumes.OpenCount = len(f.current.Volumes)
+	f.controller.Volumes.OpenCount = f.current.Volumes.CountVolumes()
 	var err error
 	f.placement, err = placement.New(topology)
 	require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 )
 
@@ -22,7 +23,7 @@ func TestRunningServerIsDrainedOnlyOnceItHasReportedItsVolumes(t *testing.T) {
 		}, false},
 	} {
 		f := newFixture(t, shape{3, 3, 4, 3, 4})
-		f.current.Volumes, f.controller.DrainedNames, f.getStorage("storage-4").VolumeCount = nil, []string{"storage-4"}, 0
+		f.current.Volumes, f.controller.DrainedNames, f.getStorage("storage-4").VolumeCount = clustermap.VolumeList{}, []string{"storage-4"}, 0
 		test.edit(f)
 		node := f.buildStatus().FindNode("storage-4")
 		require.Equal(t, test.isDrained, node.State == StateDrained, name)

@@ -66,7 +66,7 @@ type Status struct {
 	// backendNames lists the servers of the backend's layout, including those that were removed.
 	backendNames []string
 	// listedVolumes is empty if the cluster map could not be read.
-	listedVolumes []clustermap.Volume
+	listedVolumes clustermap.VolumeList
 	stopAdvisor   *stopAdvisor
 }
 

@@ -70,7 +70,7 @@ func startBenchmarkCluster(b *testing.B, configure func(*extent.Options)) *bench
 		for next.StorageServers = servers; next.NextVolumeID <= 3; next.NextVolumeID++ {
 			id := next.NextVolumeID
 			replicas := clustermaptest.NewReplicas(servers[id%3].Name, servers[(id+1)%3].Name)
-			next.Volumes = append(next.Volumes, clustermap.Volume{ID: id, Replicas: replicas, CapacityBytes: 1 << 30})
+			next.Volumes = next.Volumes.PutVolume(clustermap.Volume{ID: id, Replicas: replicas, CapacityBytes: 1 << 30})
 		}
 	})
 	for index := range c.clients {

@@ -62,7 +62,7 @@ func newImmediateClient(b *testing.B, replicaCount int) *extent.Client {
 	for _, name := range names {
 		current.StorageServers = append(current.StorageServers, clustermap.StorageServer{Node: clustermap.Node{Name: name, Address: name}})
 	}
-	current.Volumes = []clustermap.Volume{{ID: 1, Replicas: clustermaptest.NewReplicas(names...), CapacityBytes: 1 << 30}}
+	current.Volumes = clustermap.NewVolumeList(clustermap.Volume{ID: 1, Replicas: clustermaptest.NewReplicas(names...), CapacityBytes: 1 << 30})
 	options := extent.GetDefaultOptions()
 	options.CacheBytes = 0
 	endpoint := rpc.Endpoint{Runtime: runtime, Transport: transport}

@@ -108,7 +108,7 @@ func (p *placer) updateTargets() {
 		}
 	}
 	sharedZoneRank := rankHealthy
-	if slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
+	if current.Volumes.HasVolume(func(volume clustermap.Volume) bool {
 		if volume.State != clustermap.VolumeOpen {
 			return false
 		}
@@ -118,8 +118,7 @@ func (p *placer) updateTargets() {
 		sharedZoneRank = rankSharedZone
 	}
 	p.routedMap, p.targets = current, [classCount][]*target{}
-	for index := range current.Volumes {
-		volume := &current.Volumes[index]
+	for volume := range current.Volumes.IterateVolumes() {
 		if volume.State != clustermap.VolumeOpen || int(volume.Class) >= classCount {
 			continue
 		}

@@ -148,7 +148,7 @@ func (c *Cluster) AddVolume(serverIndexes ...int) (id clustermap.VolumeID) {
 	c.PublishMap(func(next *clustermap.Map) {
 		id = next.NextVolumeID
 		next.NextVolumeID++
-		next.Volumes = append(next.Volumes, clustermap.Volume{ID: id, Replicas: replicas, CapacityBytes: 256 << 20, ChangedAt: next.Version})
+		next.Volumes = next.Volumes.PutVolume(clustermap.Volume{ID: id, Replicas: replicas, CapacityBytes: 256 << 20, ChangedAt: next.Version})
 	})
 	return id
 }
@@ -156,10 +156,10 @@ func (c *Cluster) AddVolume(serverIndexes ...int) (id clustermap.VolumeID) {
 // ChangeVolume publishes an edit of a volume, with a new ChangedAt.
 func (c *Cluster) ChangeVolume(id clustermap.VolumeID, edit func(*clustermap.Volume)) {
 	c.PublishMap(func(next *clustermap.Map) {
-		volume := next.FindVolume(id)
-		volume.Replicas, volume.FormerServers = slices.Clone(volume.Replicas), slices.Clone(volume.FormerServers)
-		edit(volume)
-		volume.ChangedAt = next.Version
+		clustermaptest.EditVolume(next, id, func(volume *clustermap.Volume) {
+			edit(volume)
+			volume.ChangedAt = next.Version
+		})
 	})
 }
 
@@ -170,9 +170,7 @@ func (c *Cluster) SealVolume(id clustermap.VolumeID) {
 
 // RemoveVolume publishes a map without the volume.
 func (c *Cluster) RemoveVolume(id clustermap.VolumeID) {
-	c.PublishMap(func(next *clustermap.Map) {
-		next.Volumes = slices.DeleteFunc(next.Volumes, func(volume clustermap.Volume) bool { return volume.ID == id })
-	})
+	c.PublishMap(func(next *clustermap.Map) { next.Volumes = next.Volumes.RemoveVolume(id) })
 }
 
 // ErrPartialCopy is the result of a copy that may lack records.
