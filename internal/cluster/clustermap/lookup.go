@@ -46,6 +46,12 @@ func (m *Map) FindStorageServer(name string) *StorageServer {
 	return findSorted(m.StorageServers, name, getStorageServerKey)
 }
 
+// HasSameStorageNodes reports whether m and other list storage servers with the same names, addresses, hosts and zones.
+func (m *Map) HasSameStorageNodes(other *Map) bool {
+	return isSameList(m.StorageServers, other.StorageServers) ||
+		slices.EqualFunc(m.StorageServers, other.StorageServers, func(left, right StorageServer) bool { return left.Node == right.Node })
+}
+
 // FindBucket returns the bucket with the given ID, or nil.
 func (m *Map) FindBucket(id BucketID) *Bucket {
 	return findSorted(m.Buckets, id, getBucketKey)

@@ -21,7 +21,8 @@ type target struct {
 	// refusedUntil follows a replica's refusal. That is not final, since a replica with an older map refuses an open volume.
 	refusedUntil time.Duration
 	// bestRank is rankHealthy or rankSharedZone.
-	bestRank rank
+	bestRank   rank
+	spansZones bool
 	// batchCount is the number of batches that are in flight to the volume.
 	batchCount int
 	// Batches and large bodies use separate extents, so that a small append never queues behind a large one.
@@ -90,55 +91,6 @@ type placer struct {
 	routedMap  *clustermap.Map
 	targets    [classCount][]*target
 	affinities [classCount][affinityCount]affinity
-}
-
-// updateTargets follows the watcher's map.
-func (p *placer) updateTargets() {
-	current := p.watcher.GetMap()
-	if current == p.routedMap {
-		return
-	}
-	previous := map[clustermap.VolumeID]*target{}
-	for _, targets := range p.targets {
-		for _, known := range targets {
-			previous[known.volume] = known
-			if volume := current.FindVolume(known.volume); volume == nil || volume.State != clustermap.VolumeOpen {
-				known.closed = true
-			}
-		}
-	}
-	sharedZoneRank := rankHealthy
-	if current.Volumes.HasVolume(func(volume clustermap.Volume) bool {
-		if volume.State != clustermap.VolumeOpen {
-			return false
-		}
-		replicas := findServers(current, &volume)
-		return replicas.spansZones()
-	}) {
-		sharedZoneRank = rankSharedZone
-	}
-	p.routedMap, p.targets = current, [classCount][]*target{}
-	for volume := range current.Volumes.IterateVolumes() {
-		if volume.State != clustermap.VolumeOpen || int(volume.Class) >= classCount {
-			continue
-		}
-		replicas := findServers(current, volume)
-		if !replicas.isComplete() {
-			continue
-		}
-		open := previous[volume.ID]
-		if open == nil {
-			open = &target{volume: volume.ID, capacityBytes: volume.CapacityBytes}
-		}
-		if open.bestRank = rankHealthy; !replicas.spansZones() {
-			open.bestRank = sharedZoneRank
-		}
-		open.servers = make([]*peer, replicas.count)
-		for index, server := range replicas.getServers() {
-			open.servers[index] = p.peers.getPeer(server)
-		}
-		p.targets[volume.Class] = append(p.targets[volume.Class], open)
-	}
 }
 
 // selectTarget returns a random one of the healthiest open volumes, preferring
