@@ -74,7 +74,7 @@ func (p *diskProber) checkFileNames() {
 			v.stopAppends()
 			v.unlinkedFiles = append(v.unlinkedFiles, file)
 			p.table.markDamaged(v, file.key.getRecords())
-			p.table.maintenanceWake.Notify()
+			p.table.scheduleMaintenance(v)
 		}
 		p.table.mutex.Unlock()
 		if v == nil {

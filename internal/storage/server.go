@@ -91,8 +91,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 		runtime.Go(scrub.runScrub)
 		for ctx.Err() == nil {
 			table.applyMap(dependencies.Watcher.GetMap())
-			maintenance.startTasks()
-			table.maintenanceWake.Wait(maintenanceInterval)
+			table.maintenanceWake.Wait(maintenance.startTasks())
 		}
 	})
 	return s
@@ -148,7 +147,7 @@ func (s *Server) Shutdown(timeout time.Duration) {
 		for _, v := range s.table.volumes {
 			if v.acceptsAppends() {
 				v.stopAppends()
-				s.table.maintenanceWake.Notify()
+				s.table.scheduleMaintenance(v)
 			}
 			finished = finished && (!v.isCaughtUp() || v.removed || v.catalog == catalogSaved)
 		}

@@ -35,6 +35,16 @@ func storeEmptyReplicas(t testing.TB, c *extenttest.Cluster, replicaCount int) *
 	return server
 }
 
+// Tasks that started only with each scan would load 16 catalogs a second.
+func TestStartLoadsCatalogsAsFastAsTheDiskAnswers(t *testing.T) {
+	extenttest.Run(t, 1, 1, func(c *extenttest.Cluster) {
+		server := storeEmptyReplicas(t, c, 1000)
+		c.StartServer(server)
+		c.Sleep(200 * time.Millisecond)
+		require.Equal(t, [2]int64{1000, 0}, [2]int64{server.GetStatistics().Volumes, server.GetStatistics().CatchingUpVolumes})
+	})
+}
+
 // BenchmarkStart measures the CPU time until a server has loaded every catalog.
 func BenchmarkStart(b *testing.B) {
 	for _, replicaCount := range []int{2500, 10_000, 40_000} {

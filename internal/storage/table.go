@@ -40,6 +40,9 @@ type replicaTable struct {
 	statistics Statistics
 	// mapAppliedAt is the Runtime.Now at which clusterMap was applied.
 	mapAppliedAt time.Duration
+	// scheduled lists the replicas that have changed since the last round of maintenance. nextScanAt is when a round looks at all.
+	scheduled  []*volume
+	nextScanAt time.Duration
 }
 
 // applyMap ignores next unless it is newer than the current map and belongs to this process (R23).
@@ -103,24 +106,17 @@ func (t *replicaTable) updateVolumes(next *clustermap.Map) {
 	if self := next.FindStorageServer(t.name); self != nil {
 		firstNewVolumeID = self.FirstVolumeID
 	}
+	var previous clustermap.VolumeList
 	if t.clusterMap != nil {
-		firstNewVolumeID = max(firstNewVolumeID, t.clusterMap.NextVolumeID)
+		previous, firstNewVolumeID = t.clusterMap.Volumes, max(firstNewVolumeID, t.clusterMap.NextVolumeID)
+	} else {
+		t.nextScanAt = now // The scan reserves the space that the replicas have to fetch.
 	}
 	t.awaitMissedRenewals(next, now)
-	for _, v := range t.volumes {
-		if v.isOpenInMap() {
-			v.openAt = now
-		}
-		v.entry, v.listed = next.FindVolume(v.id), false
-	}
-	for entry := range next.Volumes.IterateVolumes() {
-		if !entry.HasServer(t.name) {
-			continue
-		}
-		_, isStored := t.searchVolumes(entry.ID) // A replica that precedes its volume is from another history (R32).
-		v := t.addVolume(entry.ID)
-		v.entry, v.listed, v.assignedAt = entry, true, max(v.assignedAt, entry.ChangedAt)
-		if entry.ID >= firstNewVolumeID && !isStored {
+	for before, entry := range next.Volumes.IterateChanges(previous) {
+		id := cmp.Or(entry, before).ID
+		_, isStored := t.searchVolumes(id) // A replica that precedes its volume is from another history (R32).
+		if v := t.applyEntry(id, entry); v != nil && id >= firstNewVolumeID && !isStored {
 			v.state, v.openAt = stateOpen, now
 			if entry.State != clustermap.VolumeOpen {
 				v.stopAppends()
@@ -128,6 +124,28 @@ func (t *replicaTable) updateVolumes(next *clustermap.Map) {
 		}
 	}
 	t.clusterMap, t.mapAppliedAt = next, now
+}
+
+// applyEntry records that the map has entry, which may be nil, for the volume id. It returns the replica, or nil if the server neither has nor needs one.
+func (t *replicaTable) applyEntry(id clustermap.VolumeID, entry *clustermap.Volume) *volume {
+	isListed := entry != nil && entry.HasServer(t.name)
+	if _, isKnown := t.searchVolumes(id); !isKnown && !isListed {
+		return nil
+	}
+	v := t.addVolume(id)
+	if v.isOpenInMap() {
+		v.openAt = t.runtime.Now()
+	}
+	if v.entry, v.listed = entry, isListed; isListed {
+		v.assignedAt = max(v.assignedAt, entry.ChangedAt)
+	}
+	t.scheduleMaintenance(v)
+	return v
+}
+
+// scheduleMaintenance has v looked at now, and not only by the next scan.
+func (t *replicaTable) scheduleMaintenance(v *volume) {
+	t.scheduled = append(t.scheduled, v)
 	t.maintenanceWake.Notify()
 }
 
@@ -178,7 +196,7 @@ func (t *replicaTable) listPeers(v *volume) []rpc.Peer {
 // releaseVolume ends one use of the replica's files.
 func (t *replicaTable) releaseVolume(v *volume) {
 	if v.userCount--; v.userCount == 0 && v.removed {
-		t.maintenanceWake.Notify()
+		t.scheduleMaintenance(v)
 	}
 }
 
@@ -189,7 +207,7 @@ func (t *replicaTable) markDamaged(v *volume, invalid record.Set) {
 		v.damaged.AddAll(added)
 		v.matchesReplicas = false
 		v.invalidateCatalog()
-		t.maintenanceWake.Notify()
+		t.scheduleMaintenance(v)
 	}
 }
 

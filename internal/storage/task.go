@@ -83,6 +83,6 @@ func (r *taskRunner) startTask(v *volume, started task) {
 			r.logger.Log(r.ctx, level, "volume task failed", "task", started.name, "volume", v.id, "failure_count", v.failureCount, "error", err)
 		}
 		r.table.volumeChanged.Broadcast()
-		r.table.maintenanceWake.Notify()
+		r.table.scheduleMaintenance(v)
 	})
 }

@@ -64,6 +64,8 @@ type volume struct {
 	holders map[string]time.Duration
 	// removed is set once deletion has begun. No disk operation starts afterwards.
 	removed bool
+	// isDeleted is set once the files are gone, and the table no longer has the replica. Queues of maintenance may still have it.
+	isDeleted bool
 
 	// stored holds the records that the replica should hold, and damaged those of them that it does not hold intact.
 	// A record leaves damaged only when a read from the disk has verified it (R33).
