@@ -2,6 +2,7 @@ package controller
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,13 +11,15 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-type seededRuntime struct{ sched.Runtime }
+type fixedRuntime struct{ sched.Runtime }
 
-func (seededRuntime) Random() uint64 { return 1 }
+func (fixedRuntime) Random() uint64 { return 1 }
+
+func (fixedRuntime) Now() time.Duration { return time.Hour }
 
 func TestVolumeLimitRefusesClientsBeforeRelocation(t *testing.T) {
 	view := newStorageView(3, 3, 1)
-	manager := &storageManager{repairs: &repairer{}, options: new(GetDefaultOptions()), runtime: seededRuntime{}}
+	manager := &storageManager{repairs: &repairer{}, options: new(GetDefaultOptions()), runtime: fixedRuntime{}}
 	for volumeCount, expected := range map[int]struct{ isFull, isAllocated bool }{
 		controllerrpc.MaxVolumeCount - 1:                     {false, true},
 		controllerrpc.MaxVolumeCount:                         {true, true},

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -170,10 +171,10 @@ func compareFreeBytes(left, right *serverState) int {
 	return cmp.Compare(left.status.FreeBytes, right.status.FreeBytes)
 }
 
-// listPendingMoves returns at most one move per volume, the most urgent first.
-func (p repairPolicy) listPendingMoves(current *clustermap.Map) (moves []pendingMove) {
+// listPendingMoves returns at most one move for each of volumes, the most urgent first.
+func (p repairPolicy) listPendingMoves(volumes iter.Seq[*clustermap.Volume]) (moves []pendingMove) {
 	zones := p.view.listZonesWithSpace()
-	for volume := range current.Volumes.IterateVolumes() {
+	for volume := range volumes {
 		if move := p.findMove(volume, zones); move.reason != noMove {
 			moves = append(moves, move)
 		}
@@ -184,9 +185,9 @@ func (p repairPolicy) listPendingMoves(current *clustermap.Map) (moves []pending
 
 // planUnmergedVolumes releases the former servers that are no longer needed (R27), marks the volumes that are lost (R2), and condemns those
 // that no copy can complete. Collection then moves their intact objects, and removes them if none is damaged (R19).
-func (p repairPolicy) planUnmergedVolumes(current *clustermap.Map, drawRandom func() uint64) (transitions []transition) {
+func (p repairPolicy) planUnmergedVolumes(current *clustermap.Map, volumes []*clustermap.Volume, drawRandom func() uint64) (transitions []transition) {
 	handovers := p.view.listHandovers(current)
-	for volume := range current.Volumes.IterateVolumes() {
+	for _, volume := range volumes {
 		if planned := p.planUnmergedVolume(volume, handovers[volume.ID], drawRandom); planned != nil {
 			transitions = append(transitions, planned)
 		}

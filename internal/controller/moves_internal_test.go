@@ -20,7 +20,7 @@ func planMoves(view storageView, downNames []string, replicaNames ...[]string) [
 		volume := clustermap.Volume{ID: clustermap.VolumeID(index + 1), State: clustermap.VolumeSealed, Replicas: clustermaptest.NewReplicas(names...)}
 		current.Volumes = current.Volumes.PutVolume(volume)
 	}
-	return repairPolicy{view: view}.listPendingMoves(current)
+	return repairPolicy{view: view}.listPendingMoves(current.Volumes.IterateVolumes())
 }
 
 func TestRepairTakesTheVolumesWithTheFewestCopiesFirst(t *testing.T) {

@@ -62,9 +62,8 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 	isClosing := func(server *serverState) bool { return closing[server.Name] }
 	var open []clustermap.Volume
 	partnerCounts, zones := getPartnerCounts(current), newZonePolicy(policy, current.ClusterTime)
-	for volume := range current.Volumes.IterateVolumes() {
+	for volume := range current.Volumes.IterateVolumes(clustermap.VolumeOpen) {
 		switch {
-		case volume.State != clustermap.VolumeOpen:
 		case refusing[volume.ID] || partnerCounts[volume.Class] == 0 || view.getReplicas(volume).matchesAny(isClosing) || view.getReplicas(volume).sharesHost():
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
 		case zones.isSealDue(volume):

@@ -44,6 +44,8 @@ type rebalancer struct {
 	loads           map[string]*serverLoad
 	sorted          []*serverLoad // By ascending utilization.
 	meanUtilization float64
+	// scannedCount counts the volumes that planMoves has read.
+	scannedCount int
 }
 
 func newRebalancer(view storageView, maxCopyCount int) *rebalancer {
@@ -72,17 +74,19 @@ func (r *rebalancer) addCopy(volume *clustermap.Volume, previous, target string)
 }
 
 // planMoves prefers the newest volumes, which are the last to expire. isCopying selects the volumes to leave alone.
-func (r *rebalancer) planMoves(current *clustermap.Map, isCopying func(clustermap.VolumeID) bool) (moves []rebalanceMove) {
+// No volume has a capacity above maxVolumeBytes.
+func (r *rebalancer) planMoves(current *clustermap.Map, maxVolumeBytes int64, isCopying func(clustermap.VolumeID) bool) (moves []rebalanceMove) {
 	// Only the emptiest servers are tried, which bounds the work for each volume.
 	const maxTargetCount = 8
 	targets := slices.DeleteFunc(slices.Clone(r.sorted), func(load *serverLoad) bool {
 		return load.freeBytes <= 0 || load.targetCount >= r.maxCopyCount || load.server.directCallFailed || load.server.status.RefillBytes > 0
 	})
-	targets = targets[:min(len(targets), maxTargetCount)]
+	targets = slices.DeleteFunc(targets[:min(len(targets), maxTargetCount)], func(target *serverLoad) bool { return !r.mayReceive(target, maxVolumeBytes) })
 	for volume := range current.Volumes.IterateNewestFirst(clustermap.VolumeSealed) {
 		if len(targets) == 0 {
 			break
-		} else if volume.IsUnmerged() {
+		}
+		if r.scannedCount++; volume.IsUnmerged() {
 			continue
 		}
 		if move, found := r.findMove(volume, targets); found && !isCopying(volume.ID) {
@@ -123,6 +127,14 @@ func (r *rebalancer) findMove(volume *clustermap.Volume, targets []*serverLoad) 
 // keepsFailureDomains reports whether the replicas are on at least as many hosts and zones after the move to target.
 func (m pendingMove) keepsFailureDomains(target *serverState) bool {
 	return !m.kept.hasHost(target.Host) && (!m.kept.hasZone(target.Zone) || m.kept.hasZone(m.previous.Zone))
+}
+
+// mayReceive returns false only if isWorthMoving does for every server and every volume of up to maxVolumeBytes. So a balanced cluster reads no volume.
+func (r *rebalancer) mayReceive(target *serverLoad, maxVolumeBytes int64) bool {
+	return slices.ContainsFunc(r.sorted, func(previous *serverLoad) bool {
+		// Each condition of isWorthMoving holds for the least size that it admits, if for any.
+		return r.isWorthMoving(previous, target, 0) || r.isWorthMoving(previous, target, min(previous.freeBytes+1, maxVolumeBytes))
+	})
 }
 
 func (r *rebalancer) isWorthMoving(previous, target *serverLoad, volumeBytes int64) bool {

@@ -21,6 +21,9 @@ import (
 // copyRetryPollCount is the delay before a failed copy is tried again, in poll intervals.
 const copyRetryPollCount = 8
 
+// scanIntervalPerVolume is several times what a round spends on one volume that may need a repair.
+const scanIntervalPerVolume = 5 * time.Microsecond
+
 // maxPollWait exceeds the poll interval of the largest cluster.
 const maxPollWait = 20 * time.Second
 
@@ -58,7 +61,7 @@ type repairer struct {
 	// jobEnded asks for the next round.
 	jobEnded  sched.Signal
 	moveCount *atomic.Uint64
-	// nextScanAt limits the time that rounds spend on a long list of volumes.
+	// nextScanAt limits the time that rounds spend on a long list of volumes to repair.
 	nextScanAt time.Duration
 	// reservedHosts holds the hosts whose free space the pending repairs need, as of the last scan.
 	reservedHosts map[string]bool
@@ -69,17 +72,20 @@ type repairer struct {
 }
 
 // planRound publishes finished copies, starts new ones, and removes what repair and drain leave behind.
-func (r *repairer) planRound(ctx context.Context, current *clustermap.Map, view storageView) (transitions []transition) {
+func (r *repairer) planRound(ctx context.Context, index *volumeIndex, view storageView) (transitions []transition) {
+	current := index.current
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if view.now >= r.nextScanAt {
-		r.nextScanAt = view.now + time.Duration(current.Volumes.CountVolumes())*roundIntervalPerVolume
+		candidates := index.listRepairCandidates(view)
+		r.nextScanAt = view.now + time.Duration(len(candidates))*scanIntervalPerVolume
 		policy := repairPolicy{view: view, repairDelay: r.options.RepairDelay}
-		moves := policy.listPendingMoves(current)
-		transitions = slices.Concat(r.discardAbandonedCopies(current, view, moves), policy.planUnmergedVolumes(current, r.endpoint.Runtime.Random), removeDrainedServers(current, view))
+		moves := policy.listPendingMoves(slices.Values(candidates))
+		transitions = slices.Concat(r.discardAbandonedCopies(current, view, moves),
+			policy.planUnmergedVolumes(current, candidates, r.endpoint.Runtime.Random), removeDrainedServers(current, view))
 		r.reservedHosts = policy.findReservedHosts(moves)
 		r.startCopies(ctx, current, policy, policy.omitOversizedDrains(moves))
-		r.startRebalance(ctx, current, view)
+		r.startRebalance(ctx, index, view)
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.jobs)) {
 		job := r.jobs[id]
@@ -182,8 +188,8 @@ func (r *repairer) startCopies(ctx context.Context, current *clustermap.Map, pol
 }
 
 // startRebalance starts no copy while one with a more urgent reason runs.
-func (r *repairer) startRebalance(ctx context.Context, current *clustermap.Map, view storageView) {
-	planner := newRebalancer(view, maxCopiesPerServer)
+func (r *repairer) startRebalance(ctx context.Context, index *volumeIndex, view storageView) {
+	current, planner := index.current, newRebalancer(view, maxCopiesPerServer)
 	for _, job := range r.jobs {
 		if job.reason == moveForRebalance {
 			planner.addCopy(&job.volume, job.previous, job.target.Name)
@@ -191,9 +197,10 @@ func (r *repairer) startRebalance(ctx context.Context, current *clustermap.Map, 
 			return
 		}
 	}
-	for _, move := range planner.planMoves(current, func(id clustermap.VolumeID) bool { return r.jobs[id] != nil }) {
+	for _, move := range planner.planMoves(current, index.maxCapacityBytes, func(id clustermap.VolumeID) bool { return r.jobs[id] != nil }) {
 		r.startCopy(ctx, current, move.pendingMove, move.kept[0], move.target)
 	}
+	r.nextScanAt += time.Duration(planner.scannedCount) * scanIntervalPerVolume
 }
 
 func (r *repairer) startCopy(ctx context.Context, current *clustermap.Map, move pendingMove, source, target *serverState) {

@@ -21,9 +21,8 @@ import (
 const (
 	// pollIntervalPerServer caps the controller's status calls at 250 per second.
 	pollIntervalPerServer = 4 * time.Millisecond
-	// Every process reads each change of the volume list, and copies the list. These pauses limit the rate of both.
+	// Every process reads each map. These pauses limit the rate of the maps that change volumes.
 	roundIntervalPerServer = time.Millisecond
-	roundIntervalPerVolume = 5 * time.Microsecond
 	minRoundInterval       = 20 * time.Millisecond
 	// downPollCount is the number of failed status calls in sequence that mark a server as down.
 	downPollCount = 2
@@ -41,6 +40,7 @@ type storageManager struct {
 	relaying  rpc.Endpoint
 	wakeRound sched.Signal
 	repairs   *repairer
+	volumes   volumeIndex
 	// isCongested reports whether this process's own calls take so long that a timeout says nothing about the peer.
 	isCongested func() bool
 
@@ -99,7 +99,7 @@ func (s *storageManager) runRounds(ctx context.Context) {
 					transition(draft)
 				}
 			})
-			pause += time.Duration(current.Volumes.CountVolumes())*roundIntervalPerVolume + time.Duration(len(current.StorageServers))*roundIntervalPerServer
+			pause += time.Duration(len(current.StorageServers)) * roundIntervalPerServer
 		}
 		s.runtime.Sleep(pause)
 		s.wakeRound.Wait(storagePollInterval/2 - minRoundInterval)
@@ -108,7 +108,8 @@ func (s *storageManager) runRounds(ctx context.Context) {
 
 func (s *storageManager) planRound(ctx context.Context, current *clustermap.Map) []transition {
 	view := s.getView(current)
-	return slices.Concat(s.planVolumes(current, view), s.repairs.planRound(ctx, current, view), planDowntimeUpdates(view, s.options.RepairDelay))
+	s.volumes.followMap(current)
+	return slices.Concat(s.planVolumes(current, view), s.repairs.planRound(ctx, &s.volumes, view), planDowntimeUpdates(view, s.options.RepairDelay))
 }
 
 // startPolls sends the status calls that are due, without waiting for them.

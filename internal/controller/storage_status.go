@@ -84,7 +84,7 @@ func describeStorage(current *clustermap.Map, policy repairPolicy) ([]controller
 		servers[index], report.byName[state.Name] = describeServer(state, policy), &servers[index]
 	}
 	summary := &report.summary
-	summary.PendingCopyCount = len(policy.listPendingMoves(current))
+	summary.PendingCopyCount = len(policy.listPendingMoves(current.Volumes.IterateVolumes()))
 	stateCounts := [...]*int{clustermap.VolumeOpen: &summary.OpenCount, clustermap.VolumeSealed: &summary.SealedCount, clustermap.VolumeCondemned: &summary.CondemnedCount}
 	handovers := view.listHandovers(current)
 	for volume := range current.Volumes.IterateVolumes() {
