@@ -65,6 +65,7 @@ type repairer struct {
 	nextScanAt time.Duration
 	// reservedHosts holds the hosts whose free space the pending repairs need, as of the last scan.
 	reservedHosts map[string]bool
+	resumed       resumedCopies
 
 	mutex sync.Mutex
 	// jobs holds the running jobs, the finished ones until they are published, and the failed ones until their retry.
@@ -83,6 +84,7 @@ func (r *repairer) planRound(ctx context.Context, index *volumeIndex, view stora
 		moves := policy.listPendingMoves(slices.Values(candidates))
 		transitions = slices.Concat(r.discardAbandonedCopies(current, view, moves),
 			policy.planUnmergedVolumes(current, candidates, r.endpoint.Runtime.Random), removeDrainedServers(current, view))
+		r.resumed.forgetFinished(moves)
 		r.reservedHosts = policy.findReservedHosts(moves)
 		r.startCopies(ctx, current, policy, policy.omitOversizedDrains(moves))
 		r.startRebalance(ctx, index, view)
@@ -178,13 +180,21 @@ func (r *repairer) startCopies(ctx context.Context, current *clustermap.Map, pol
 				return !move.acceptsTarget(server) || server.status.RepairHeadroomBytes < move.volume.CapacityBytes || targetCounts[server.Name] >= maxCopiesPerServer
 			})
 		}
-		candidates = preferServers(candidates, func(server *serverState) bool { return server.status.FreeBytes >= move.volume.CapacityBytes })
-		if target := drawByFreeSpace(candidates, r.endpoint.Runtime.Random); target != nil {
+		if target := r.selectTarget(candidates, move.volume); target != nil {
 			r.startCopy(ctx, current, move, source, target)
 			sourceCounts[source.Name]++
 			targetCounts[target.Name]++
 		}
 	}
+}
+
+// selectTarget returns nil if candidates is empty. It reuses candidates.
+func (r *repairer) selectTarget(candidates []*serverState, volume *clustermap.Volume) *serverState {
+	if target := r.resumed.selectTarget(candidates, volume); target != nil {
+		return target
+	}
+	hasSpace := func(server *serverState) bool { return server.status.FreeBytes >= volume.CapacityBytes }
+	return drawByFreeSpace(preferServers(candidates, hasSpace), r.endpoint.Runtime.Random)
 }
 
 // startRebalance starts no copy while one with a more urgent reason runs.

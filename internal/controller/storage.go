@@ -59,7 +59,7 @@ func newStorageManager(publisher mapPublisher, dependencies Dependencies, option
 	s.relaying = s.endpoint.WithRelays(clustermap.ListRelays(dependencies.Watcher))
 	s.repairs = &repairer{
 		endpoint: s.relaying, options: s.options, logger: s.logger, jobEnded: s.wakeRound,
-		moveCount: moveCount, jobs: map[clustermap.VolumeID]*copyJob{},
+		moveCount: moveCount, jobs: map[clustermap.VolumeID]*copyJob{}, resumed: resumedCopies{},
 	}
 	return s
 }
