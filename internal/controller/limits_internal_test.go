@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -11,28 +12,35 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-type fixedRuntime struct{ sched.Runtime }
+// seededRuntime has only a constant time and seeded random numbers.
+type seededRuntime struct {
+	sched.Runtime
+	random *rand.Rand
+}
 
-func (fixedRuntime) Random() uint64 { return 1 }
+func newSeededRuntime() seededRuntime { return seededRuntime{random: rand.New(rand.NewPCG(1, 0))} }
 
-func (fixedRuntime) Now() time.Duration { return time.Hour }
+func (r seededRuntime) Random() uint64 { return r.random.Uint64() }
+
+func (seededRuntime) Now() time.Duration { return time.Hour }
 
 func TestVolumeLimitRefusesClientsBeforeRelocation(t *testing.T) {
 	view := newStorageView(3, 3, 1)
-	manager := &storageManager{repairs: &repairer{}, options: new(GetDefaultOptions()), runtime: fixedRuntime{}}
+	manager := &storageManager{repairs: &repairer{}, options: new(GetDefaultOptions()), runtime: newSeededRuntime()}
+	volumes := make([]clustermap.Volume, controllerrpc.MaxVolumeCount+relocationVolumeCount)
+	for index := range volumes {
+		volumes[index] = clustermap.Volume{ID: clustermap.VolumeID(index + 1), State: clustermap.VolumeSealed}
+	}
 	for volumeCount, expected := range map[int]struct{ isFull, isAllocated bool }{
 		controllerrpc.MaxVolumeCount - 1:                     {false, true},
 		controllerrpc.MaxVolumeCount:                         {true, true},
 		controllerrpc.MaxVolumeCount + relocationVolumeCount: {true, false},
 	} {
-		draft := clustermap.NewDraft(&clustermap.Map{NextVolumeID: 1})
+		draft := clustermap.NewDraft(&clustermap.Map{NextVolumeID: clustermap.VolumeID(volumeCount + 1), Volumes: clustermap.NewVolumeList(volumes[:volumeCount]...)})
 		for _, server := range view.servers {
 			draft.RegisterStorageServer(server.StorageServer, 0)
 		}
-		for range volumeCount {
-			draft.AddVolume(clustermap.ClassStable, []string{"0", "1"}, 1)
-			draft.SealVolume(draft.NextVolumeID - 1)
-		}
+		manager.volumes.current = &draft.Map
 		for _, transition := range manager.planVolumes(&draft.Map, view) {
 			transition(draft)
 		}

@@ -42,7 +42,8 @@ type Options struct {
 	// MaintenanceInterval separates the rounds that delete sealed logs and old maps.
 	MaintenanceInterval time.Duration
 
-	VolumeCapacityBytes int64
+	// VolumeCapacityBytes is the capacity of new volumes, unless a disk is small. It grows with the data up to MaxVolumeCapacityBytes, unless that is 0.
+	VolumeCapacityBytes, MaxVolumeCapacityBytes int64
 	// ReplicaCount is the number of replicas of a new volume, if that many hosts take writes. It is at most clustermap.MaxReplicaCount.
 	ReplicaCount int
 	// StorageTimeout limits a call to a storage server. Two timeouts in sequence mark it as down.

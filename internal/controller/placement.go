@@ -15,11 +15,6 @@ const (
 	volatilePartnerCount = 2
 	// lowSpaceDivisor: a server with less than this fraction of the mean free space needs only one partner.
 	lowSpaceDivisor = 4
-	// A volume takes at most 1/minVolumesPerDisk of a disk, or minVolumeBytes. Space is freed a volume
-	// at a time, so that keeps the open and the partly expired volumes a small part of any disk. It also keeps the
-	// largest replica well below the headroom that relocation needs, down to the smallest disk_quota of 16 MiB.
-	minVolumesPerDisk = 64
-	minVolumeBytes    = 256 << 10
 )
 
 // relocationVolumeCount is the number of volumes beyond controllerrpc.MaxVolumeCount that only relocation fills. Without open volumes, it could empty no other.
@@ -59,6 +54,7 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 	for _, server := range writable {
 		closing[server.Name] = false
 	}
+	sizer := newVolumeSizer(s.options, &s.volumes, writable)
 	isClosing := func(server *serverState) bool { return closing[server.Name] }
 	var open []clustermap.Volume
 	partnerCounts, zones := getPartnerCounts(current), newZonePolicy(policy, current.ClusterTime)
@@ -66,7 +62,7 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 		switch {
 		case refusing[volume.ID] || partnerCounts[volume.Class] == 0 || view.getReplicas(volume).matchesAny(isClosing) || view.getReplicas(volume).sharesHost():
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
-		case zones.isSealDue(volume):
+		case canReplace && sizer.isOversized(volume) || zones.isSealDue(volume):
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
 		default:
 			open = append(open, *volume)
@@ -77,7 +73,7 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 	}
 	for class := range clustermap.ClassCount {
 		for _, replicas := range chooseReplicaSets(view, writable, open, class, partnerCounts[class], s.options.ReplicaCount, s.runtime.Random) {
-			capacityBytes := computeVolumeCapacity(replicas, s.options.VolumeCapacityBytes)
+			capacityBytes := sizer.computeCapacity(class, replicas)
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.AddVolume(class, replicas.listNames(), capacityBytes) })
 		}
 	}
@@ -124,13 +120,6 @@ func getPartnerCounts(current *clustermap.Map) (counts [clustermap.ClassCount]in
 	}
 	counts[clustermap.ClassVolatile] = volatilePartnerCount
 	return counts
-}
-
-func computeVolumeCapacity(replicas serverList, maxBytes int64) int64 {
-	for _, server := range replicas {
-		maxBytes = min(maxBytes, max(minVolumeBytes, server.status.CapacityBytes/minVolumesPerDisk))
-	}
-	return maxBytes
 }
 
 // selectWritable returns the servers that should hold open volumes. If the usable

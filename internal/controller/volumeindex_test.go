@@ -47,7 +47,7 @@ func drawNextMap(t *rapid.T, current *clustermap.Map) *clustermap.Map {
 }
 
 func drawView(t *rapid.T, current *clustermap.Map) storageView {
-	manager := &storageManager{runtime: fixedRuntime{}, servers: map[string]*serverState{}}
+	manager := &storageManager{runtime: newSeededRuntime(), servers: map[string]*serverState{}}
 	for _, server := range current.StorageServers {
 		status := &storagerpc.Status{Ready: !drawRarely(t, "not ready"), FreeBytes: 1 << 30}
 		for id := clustermap.VolumeID(1); id <= indexedVolumeCount; id++ {
@@ -89,7 +89,7 @@ func TestRepairCandidatesIncludeEveryVolumeThatNeedsAStep(t *testing.T) {
 			for volume := range current.Volumes.IterateVolumes() {
 				if !slices.Contains(candidates, volume) {
 					require.Equal(t, noMove, policy.findMove(volume, policy.view.listZonesWithSpace()).reason, "%+v", volume)
-					require.Nil(t, policy.planUnmergedVolume(volume, handovers[volume.ID], fixedRuntime{}.Random), "%+v", volume)
+					require.Nil(t, policy.planUnmergedVolume(volume, handovers[volume.ID], newSeededRuntime().Random), "%+v", volume)
 				}
 			}
 		}

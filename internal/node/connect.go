@@ -113,9 +113,7 @@ func buildOptions(settings *config.Config, self config.Node) role.Options {
 	options.Metadata.FitMemoryLimit(readMemoryLimit())
 	options.Controller.ShardCount = settings.Cluster.ShardCount
 	options.Controller.RepairDelay = settings.Cluster.RepairDelay.GetValue()
-	options.Controller.VolumeCapacityBytes = settings.Cluster.VolumeSize.GetValue()
-	// A replica can grow to four times its capacity, and the headroom must hold the live data of one.
-	options.Storage.MaxHeadroomBytes = max(options.Storage.MaxHeadroomBytes, 4*options.Controller.VolumeCapacityBytes)
+	options.Controller.VolumeCapacityBytes, options.Controller.MaxVolumeCapacityBytes = settings.Cluster.GetVolumeSizes()
 	options.Storage.ScrubPeriod = settings.Cluster.ScrubPeriod.GetValue()
 	options.Storage.ScrubDelay = min(options.Storage.ScrubDelay, options.Storage.ScrubPeriod/scrubDelayDivisor)
 	options.Storage.TransferBytesPerSecond = settings.Cluster.RepairRate.GetValue()

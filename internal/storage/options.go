@@ -11,8 +11,9 @@ type Options struct {
 	ReserveBytes int64
 	// MaxUsedBytes limits the space that the server's replicas take. 0 means the whole disk.
 	MaxUsedBytes int64
-	// MaxHeadroomBytes limits the last eighth of the space, which only relocation may use.
-	MaxHeadroomBytes int64
+	// The headroom, which only relocation and repair may use, is MinHeadroomBytes or HeadroomVolumeCount
+	// times the highest capacity of the server's volumes, whichever is larger. It is at most an eighth of the space.
+	MinHeadroomBytes, HeadroomVolumeCount int64
 	// MaxQueuedBytes limits the memory of the appends that wait for the disk, and separately that of the reads.
 	MaxQueuedBytes int64
 	// MaxConcurrentReads limits the reads that are issued to the disk at once.
@@ -39,7 +40,8 @@ type Options struct {
 // GetDefaultOptions returns the options for production.
 func GetDefaultOptions() Options {
 	return Options{
-		MaxHeadroomBytes:       1 << 30,
+		MinHeadroomBytes:       1 << 30,
+		HeadroomVolumeCount:    capacityFactor, // The headroom must hold the live data of the largest replica.
 		ReserveBytes:           256 << 20,
 		MaxQueuedBytes:         256 << 20,
 		MaxConcurrentReads:     64,

@@ -119,13 +119,12 @@ func (p *diskProber) updateSpace() error {
 	}
 	p.table.mutex.Lock()
 	defer p.table.mutex.Unlock()
-	usedBytes, condemnedBytes := p.table.sumUsedBytes()
 	for _, v := range p.table.volumes {
 		if v.awaitsRepair() { // The file system counts a missing record as free.
 			freeBytes -= (v.damaged.GetCount() - v.lost.GetCount()) * record.Size
 		}
 	}
-	p.table.space = computeSpace(capacityBytes, freeBytes, usedBytes, condemnedBytes, p.options)
+	p.table.space = computeSpace(capacityBytes, freeBytes, p.table.sumUsage(), p.options)
 	p.table.reserveRefillSpace()
 	return nil
 }

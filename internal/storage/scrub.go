@@ -37,7 +37,7 @@ func (s *scrubber) runScrub() {
 		}
 		passSeconds := s.options.ScrubPeriod.Seconds() * scrubPassPercent / 100
 		s.table.mutex.Lock()
-		usedBytes, _ := s.table.sumUsedBytes()
+		usedBytes := s.table.sumUsage().usedBytes
 		s.table.mutex.Unlock()
 		limit := sched.NewThrottle(s.runtime, max(s.options.MinScrubBytesPerSecond, int64(float64(usedBytes)/passSeconds)))
 		for _, v := range s.listVolumesByScrubAge(firstIndex) {

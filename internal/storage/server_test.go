@@ -108,7 +108,7 @@ func TestFullVolumeAcceptsBoundedExcess(t *testing.T) {
 func TestFullDiskRefusesAppendsUntilSpaceIsFreed(t *testing.T) {
 	extenttest.Run(t, 5, 2, func(c *extenttest.Cluster) {
 		server := c.Servers[0]
-		c.ServerOptions.MaxUsedBytes, c.ServerOptions.MaxHeadroomBytes = 3*record.Size, 0
+		c.ServerOptions.MaxUsedBytes, c.ServerOptions.MinHeadroomBytes, c.ServerOptions.HeadroomVolumeCount = 3*record.Size, 0, 0
 		c.StartServer(server)
 		first, second := c.AddVolume(0, 1), c.AddVolume(0, 1)
 		for range 3 {

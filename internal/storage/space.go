@@ -22,15 +22,23 @@ type diskSpace struct {
 	refillBytes int64
 }
 
-// computeSpace applies the reserve, the quota and the headroom to the figures of the file system. usedBytes is the size
-// of all replicas, and condemnedBytes that of the condemned ones. Those are freed only after their last live
-// piece has moved, so the headroom grows by their size. Otherwise clients could take the space that their relocation needs.
-func computeSpace(capacityBytes, freeBytes, usedBytes, condemnedBytes int64, options *Options) diskSpace {
+// replicaUsage sums the replicas of a server.
+type replicaUsage struct {
+	// usedBytes is the size of all replicas, and condemnedBytes that of the condemned ones.
+	usedBytes, condemnedBytes int64
+	// maxCapacityBytes is the highest capacity of a listed volume.
+	maxCapacityBytes int64
+}
+
+// computeSpace applies the reserve, the quota and the headroom to the figures of the file system. A condemned replica is freed only after its last
+// live piece has moved, so the headroom grows by the size of those. Otherwise clients could take the space that their relocation needs.
+func computeSpace(capacityBytes, freeBytes int64, usage replicaUsage, options *Options) diskSpace {
 	freeBytes -= options.ReserveBytes
 	if limit := options.MaxUsedBytes; limit > 0 {
-		capacityBytes, freeBytes = min(capacityBytes, limit), min(freeBytes, limit-usedBytes)
+		capacityBytes, freeBytes = min(capacityBytes, limit), min(freeBytes, limit-usage.usedBytes)
 	}
-	wholeHeadroomBytes := min(options.MaxHeadroomBytes, capacityBytes/headroomDivisor) + min(condemnedBytes, capacityBytes/condemnedDivisor)
+	expectedHeadroomBytes := max(options.MinHeadroomBytes, options.HeadroomVolumeCount*usage.maxCapacityBytes)
+	wholeHeadroomBytes := min(expectedHeadroomBytes, capacityBytes/headroomDivisor) + min(usage.condemnedBytes, capacityBytes/condemnedDivisor)
 	headroomBytes := min(freeBytes, wholeHeadroomBytes)
 	space := diskSpace{capacityBytes: capacityBytes, collectionBytes: wholeHeadroomBytes / collectionDivisor}
 	space.freeBytes, space.headroomBytes = space.dropRemainder(freeBytes-headroomBytes), space.dropRemainder(headroomBytes)

@@ -24,6 +24,18 @@ func TestCondemnedVolumeReservesSpaceForItsRelocation(t *testing.T) {
 	})
 }
 
+func TestHeadroomHoldsFourOfTheLargestVolumes(t *testing.T) {
+	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
+		c.Servers[0].Device.SetCapacity(2 << 40)
+		volume := c.AddVolume(0, 1)
+		c.Sleep(2 * time.Second)
+		require.EqualValues(t, 1<<30, c.Servers[0].GetStatus(false).HeadroomBytes)
+		c.ChangeVolume(volume, func(entry *clustermap.Volume) { entry.CapacityBytes = 16 << 30 })
+		c.Sleep(2 * time.Second)
+		require.EqualValues(t, 64<<30, c.Servers[0].GetStatus(false).HeadroomBytes)
+	})
+}
+
 func TestFullServerDoesNotFillItsPartnerWithRetries(t *testing.T) {
 	extenttest.Run(t, 2, 2, func(c *extenttest.Cluster) {
 		const size = 100 << 10

@@ -226,11 +226,14 @@ func (t *replicaTable) markIntact(v *volume, valid record.Set) {
 	}
 }
 
-func (t *replicaTable) sumUsedBytes() (usedBytes, condemnedBytes int64) {
+func (t *replicaTable) sumUsage() (usage replicaUsage) {
 	for _, v := range t.volumes {
-		if usedBytes += v.usedBytes; v.listed && v.entry.State == clustermap.VolumeCondemned {
-			condemnedBytes += v.usedBytes
+		if usage.usedBytes += v.usedBytes; !v.listed {
+			continue
+		}
+		if usage.maxCapacityBytes = max(usage.maxCapacityBytes, v.entry.CapacityBytes); v.entry.State == clustermap.VolumeCondemned {
+			usage.condemnedBytes += v.usedBytes
 		}
 	}
-	return usedBytes, condemnedBytes
+	return usage
 }

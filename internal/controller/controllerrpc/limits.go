@@ -12,7 +12,7 @@ const (
 	MaxAccessKeyCount   = 1000
 	MaxServerCount      = 4096 // For each role.
 	MaxDrainedNameCount = 4096
-	MaxVolumeCount      = 100_000 // From this count on, clients cannot write bodies.
+	MaxVolumeCount      = 250_000 // From this count on, clients cannot write bodies.
 	MaxOutcomeCount     = 50_000
 	// MaxS3OutcomeCount is the part of MaxOutcomeCount that S3 requests can use, so that they never lock operators out.
 	MaxS3OutcomeCount = MaxOutcomeCount - 1000

@@ -24,7 +24,7 @@ type Limit struct {
 type limitDescription struct{ noun, effect, remedy string }
 
 var limitDescriptions = map[string]limitDescription{
-	controllerrpc.LimitVolumes:       {"volumes", "writes get 507", "raise or remove volume_size, and delete objects"},
+	controllerrpc.LimitVolumes:       {"volumes", "writes get 507", "set volume_size to 'auto', and delete objects"},
 	controllerrpc.LimitVolumeIDs:     {"volume IDs", "writes get 507", "migrate to a new cluster"},
 	controllerrpc.LimitBuckets:       {"buckets", "no bucket can be created", "delete buckets"},
 	controllerrpc.LimitBucketIDs:     {"bucket IDs", "no bucket can be created", "migrate to a new cluster"},

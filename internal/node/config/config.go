@@ -67,8 +67,18 @@ type Cluster struct {
 	RepairDelay     Duration `toml:"repair_delay" comment:"A storage or backend server that has failed for this long has its data copied elsewhere."`
 	ScrubPeriod     Duration `toml:"scrub_period" comment:"Time in which each storage and backend server reads and verifies all that it stores."`
 	RepairRate      ByteSize `toml:"repair_rate" comment:"Bytes per second that one storage or backend server receives for repair, drain and catch-up."`
-	VolumeSize      ByteSize `toml:"volume_size" comment:"The unit of repair and of space reclamation."`
+	VolumeSize      ByteSize `toml:"volume_size" comment:"The unit of repair and of space reclamation. auto lets it grow with the stored data, from 256MiB to 16GiB."`
 	IndexCacheSize  ByteSize `toml:"index_cache_size" comment:"Memory of each metadata server's cache of index entries."`
+}
+
+const automaticSize ByteSize = "auto"
+
+// GetVolumeSizes returns the capacity of the first volumes, and the limit of its growth, which is 0 if VolumeSize is fixed.
+func (c Cluster) GetVolumeSizes() (initialBytes, maxBytes int64) {
+	if c.VolumeSize == automaticSize {
+		return 256 << 20, 16 << 30 // A copy of the latter takes 4 minutes at the default repair_rate.
+	}
+	return c.VolumeSize.GetValue(), 0
 }
 
 // S3 holds the settings of the gateways.
@@ -176,7 +186,7 @@ func getDefaults() *Config {
 	return &Config{
 		Cluster: Cluster{
 			Backend: BackendOrdered, ShardCount: 256, LeaseDuration: "2s", RetryWindow: "1h", RequestAgeLimit: "1h",
-			RepairDelay: "1m", ScrubPeriod: "24h", RepairRate: "64MiB", VolumeSize: "256MiB", IndexCacheSize: "256MiB",
+			RepairDelay: "1m", ScrubPeriod: "24h", RepairRate: "64MiB", VolumeSize: automaticSize, IndexCacheSize: "256MiB",
 		},
 		S3:         S3{Region: "us-east-1", CacheSize: "256MiB"},
 		Collection: Collection{Interval: "5s", GracePeriod: "30s", RelocationRate: "64MiB", RelocationPercent: 10},

@@ -48,7 +48,9 @@ func formatSetting(key string, value any) string {
 	case Duration:
 		return typed.GetValue().String()
 	case ByteSize:
-		return humanize.Comma(typed.GetValue()) + " bytes"
+		if typed != automaticSize {
+			return humanize.Comma(typed.GetValue()) + " bytes"
+		}
 	}
 	if key == "s3.secret_key" {
 		return fmt.Sprintf("a secret with SHA-256 %.4x", sha256.Sum256(fmt.Append(nil, value)))

@@ -87,7 +87,9 @@ func (c *Config) findProblems() []problem {
 	v.requireDuration("cluster.repair_delay", cluster.RepairDelay, "1s", "168h")
 	v.requireDuration("cluster.scrub_period", cluster.ScrubPeriod, "1m", "2160h")
 	v.requireSize("cluster.repair_rate", cluster.RepairRate, "1MiB", "64GiB")
-	v.requireSize("cluster.volume_size", cluster.VolumeSize, "1MiB", "64GiB")
+	if cluster.VolumeSize != automaticSize {
+		v.requireSize("cluster.volume_size", cluster.VolumeSize, "1MiB", "64GiB")
+	}
 	v.requireSize("cluster.index_cache_size", cluster.IndexCacheSize, "8MiB", "256GiB")
 
 	v.requireName("s3.access_key", c.S3.AccessKey)

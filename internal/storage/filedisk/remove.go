@@ -8,7 +8,7 @@ import (
 	"tenure/internal/platform/diskio"
 )
 
-// freeBytesPerSecond frees a volume of the default size in one interval of the collector. So a
+// freeBytesPerSecond frees a volume of 256 MiB in one interval of the collector. So a
 // full cache frees space as evenly as it takes it, although its volumes are removed in groups.
 const freeBytesPerSecond = 50 << 20
 
