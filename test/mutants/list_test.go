@@ -165,7 +165,7 @@ func listDataMutants() []mutant {
 			setTest("internal/metadata/collector", "TestRemovalWaitsForOwnerWithStaleMap"),
 		newMutant(19, "one shard's confirmation deletes a volume", "metadata/collector/confirmations.go", "} else if !slices.Contains(c.isConfirmed[id], false) {", "} else if slices.Contains(c.isConfirmed[id], true) {").
 			setTest("internal/metadata/collector", "TestRemovalWaitsForEveryShard"),
-		newMutant(19, "a shard with a row of a volume confirms it", "metadata/collector/confirmations.go", "if report.hasVolume(volume.ID) {", "if false {").
+		newMutant(19, "a shard with a row of a volume confirms it", "metadata/collector/confirmations.go", "; !isCleared {", "; !isCleared && false {").
 			setTest("internal/metadata/collector", "TestUnreadablePieceKeepsOnlyItsVolume"),
 		newMutant(19, "a report discards the confirmations of other shards", "metadata/collector/confirmations.go", "if c.isConfirmed[volume.ID] == nil {", "if true {").
 			setTest("internal/metadata/collector", "TestVolumeIsCollectedAlthoughSomeShardIsAlwaysMoving"),

@@ -64,7 +64,8 @@ func listMaximumMutants() []mutant {
 	return []mutant{
 		newMutant(22, "a count of 0 drops a row", "metadata/usage/table.go", "return row.Newest < cutoff", "return row.Newest < cutoff || row.LiveBytes <= 0").
 			setTest("internal/metadata/usage", "TestRowSurvivesAMiscount"),
-		newMutant(22, "a count of 0 proves a volume empty", "metadata/collector/reporter.go", "sum := volumes[id]\n", "sum := volumes[id]\nif sum.LiveBytes == 0 {\ncontinue\n}\n").
+		newMutant(22, "a count of 0 proves a volume empty", "metadata/collector/reporter.go",
+			"_, hasRow := searchUsage(volumes, volume.ID); !hasRow", "index, hasRow := searchUsage(volumes, volume.ID); !hasRow || volumes[index].LiveBytes == 0").
 			setTest(collectorTests, "TestRowWithoutLiveBytesKeepsItsVolume"),
 		newMutant(22, "a replay that overlaps its checkpoint subtracts twice", "metadata/accounting.go", "firstUncounted = position\n", "firstUncounted = 0 * position\n").
 			setTest(ownerTests, "TestReplayThatOverlapsItsCheckpointCountsOnce"),

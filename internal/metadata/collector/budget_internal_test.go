@@ -37,3 +37,16 @@ func TestDegradedVolumesLeaveSpaceForRelocation(t *testing.T) {
 	require.Equal(t, 4, countCondemned(degraded, 10, [2]int64{80, 800}), "the volumes free space on the fuller host")
 	require.Equal(t, 20, countCondemned(degraded, 0, [2]int64{0, 0}), "a volume without live bytes needs no space")
 }
+
+func TestSmallVolumesAreMergedOnlyIfTheScanIsShort(t *testing.T) {
+	for entryCount, expectedCount := range map[int64]int{20_000_000: 20, 30_000_000_000: 0} {
+		current, counts := &clustermap.Map{Members: make([]clustermap.Member, 1)}, &volumeCounts{volumes: map[clustermap.VolumeID]volumeUsage{}}
+		activity := map[clustermap.VolumeID]volumeActivity{}
+		for id := range clustermap.VolumeID(20) {
+			current.Volumes = current.Volumes.PutVolume(clustermap.Volume{ID: id, State: clustermap.VolumeSealed, CapacityBytes: 1000})
+			counts.volumes[id], activity[id] = volumeUsage{LiveBytes: 100, ScanEntryCount: entryCount}, volumeActivity{storedBytes: 100, isMeasured: true}
+		}
+		planned := buildPlan(current, counts, activity, storageSpace{relocatableBytes: 1 << 20}, &Options{RelocationBacklogBytes: 1 << 20})
+		require.Len(t, planned.condemned, expectedCount)
+	}
+}

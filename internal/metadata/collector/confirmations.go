@@ -1,7 +1,6 @@
 package collector
 
 import (
-	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
@@ -25,7 +24,7 @@ func (c *confirmationTable) recordReport(current *clustermap.Map, report *usageR
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for volume := range current.Volumes.IterateVolumes(clustermap.VolumeCondemned) {
-		if report.hasVolume(volume.ID) {
+		if _, isCleared := slices.BinarySearch(report.ClearedVolumes, volume.ID); !isCleared {
 			continue
 		}
 		if c.isConfirmed[volume.ID] == nil {
@@ -39,11 +38,6 @@ func (c *confirmationTable) recordReport(current *clustermap.Map, report *usageR
 		isComplete = isComplete || !slices.Contains(c.isConfirmed[volume.ID], false)
 	}
 	return isComplete
-}
-
-func (r *usageReport) hasVolume(id clustermap.VolumeID) bool {
-	_, found := slices.BinarySearchFunc(r.Volumes, id, func(volume volumeUsage, id clustermap.VolumeID) int { return cmp.Compare(volume.ID, id) })
-	return found
 }
 
 // listRemovable returns the volumes of current that every shard has confirmed, and forgets those that current lacks.

@@ -19,13 +19,22 @@ type volumeCounts struct {
 // outlasts the handoffs of its shards, so the counts do not need a moment without any.
 type latestReports []*usageReport
 
-func (l *latestReports) recordReport(report *usageReport) {
+// recordReport returns false if report holds changes to one that l lacks. Otherwise it keeps report with all its volumes.
+func (l *latestReports) recordReport(report *usageReport) bool {
+	if report.BaseID != 0 {
+		index := slices.IndexFunc(*l, func(base *usageReport) bool { return base != nil && base.ID == report.BaseID })
+		if index < 0 {
+			return false
+		}
+		report = &usageReport{ID: report.ID, Shards: report.Shards, CountedAt: report.CountedAt, Volumes: report.applyChanges((*l)[index].Volumes)}
+	}
 	for _, shard := range report.Shards {
 		*l = append(*l, make(latestReports, max(0, int(shard.ID)+1-len(*l)))...)
 		if previous := (*l)[shard.ID]; previous == nil || previous.CountedAt <= report.CountedAt {
 			(*l)[shard.ID] = report
 		}
 	}
+	return true
 }
 
 // sumCounts returns nil unless each of shardCount shards has been reported.
@@ -33,15 +42,18 @@ func (l latestReports) sumCounts(shardCount int) *volumeCounts {
 	if len(l) != shardCount || slices.Contains(l, nil) {
 		return nil
 	}
-	sum, isAdded, countedShardCount := &volumeCounts{volumes: map[clustermap.VolumeID]volumeUsage{}, countedAt: clustermap.EndOfTime}, map[*usageReport]bool{}, 0
+	sum, isAdded, countedShardCount := &volumeCounts{countedAt: clustermap.EndOfTime}, map[*usageReport]bool{}, 0
+	var volumes []volumeUsage
 	for _, report := range l {
 		if isAdded[report] {
 			continue
 		}
 		isAdded[report], sum.countedAt, countedShardCount = true, min(sum.countedAt, report.CountedAt), countedShardCount+len(report.Shards)
-		for _, volume := range report.Volumes {
-			sum.volumes[volume.ID] = sum.volumes[volume.ID].addUsage(volume)
-		}
+		volumes = addUsages(volumes, report.Volumes)
+	}
+	sum.volumes = make(map[clustermap.VolumeID]volumeUsage, len(volumes))
+	for _, volume := range volumes {
+		sum.volumes[volume.ID] = volume
 	}
 	sum.isExact = countedShardCount == shardCount
 	return sum

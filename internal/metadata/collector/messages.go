@@ -47,14 +47,21 @@ type usageReport struct {
 	Shards []reportedShard
 	// CountedAt is a cluster time at or after which each shard had the reported contents.
 	CountedAt clustermap.ClusterTime
-	// Volumes has every volume that one of the shards may point into (R22). It is sorted by ID.
-	Volumes []volumeUsage
+	// ClearedVolumes lists the condemned volumes of which none of the shards has a row (R22). It depends on no earlier report, and is sorted.
+	ClearedVolumes []clustermap.VolumeID
+	// ID is random and not 0. If BaseID is 0, Volumes has every volume of which a shard has a row. Otherwise Volumes and RemovedVolumes
+	// are the changes since the report with that ID. Both are sorted by ID, and only steer.
+	ID, BaseID     uint64
+	Volumes        []volumeUsage
+	RemovedVolumes []clustermap.VolumeID
 	// PlannedAt repeats the latest usageReply, which may be from an earlier controller.
 	PlannedAt clustermap.ClusterTime
 }
 
 // usageReply answers a usageReport.
 type usageReply struct {
+	// LacksBase is set if the planner does not have the report BaseID, and has therefore ignored the counts.
+	LacksBase bool
 	// IsUrgent is set while space is so short that relocation must not yield to clients.
 	IsUrgent bool
 	// PlannedAt is the time of the counts from which volumes were last selected for collection.

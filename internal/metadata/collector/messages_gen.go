@@ -1461,9 +1461,12 @@ func (z *uploadReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z usageReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
+	// string "LacksBase"
+	o = append(o, 0x83, 0xa9, 0x4c, 0x61, 0x63, 0x6b, 0x73, 0x42, 0x61, 0x73, 0x65)
+	o = msgp.AppendBool(o, z.LacksBase)
 	// string "IsUrgent"
-	o = append(o, 0x82, 0xa8, 0x49, 0x73, 0x55, 0x72, 0x67, 0x65, 0x6e, 0x74)
+	o = append(o, 0xa8, 0x49, 0x73, 0x55, 0x72, 0x67, 0x65, 0x6e, 0x74)
 	o = msgp.AppendBool(o, z.IsUrgent)
 	// string "PlannedAt"
 	o = append(o, 0xa9, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64, 0x41, 0x74)
@@ -1489,6 +1492,12 @@ func (z *usageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
+		case "LacksBase":
+			z.LacksBase, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LacksBase")
+				return
+			}
 		case "IsUrgent":
 			z.IsUrgent, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1519,16 +1528,16 @@ func (z *usageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z usageReply) Msgsize() (s int) {
-	s = 1 + 9 + msgp.BoolSize + 10 + msgp.Int64Size
+	s = 1 + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 10 + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *usageReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 8
 	// string "Shards"
-	o = append(o, 0x84, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+	o = append(o, 0x88, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
 	for za0001 := range z.Shards {
 		// array header, size 3
@@ -1540,15 +1549,33 @@ func (z *usageReport) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "CountedAt"
 	o = append(o, 0xa9, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64, 0x41, 0x74)
 	o = msgp.AppendInt64(o, int64(z.CountedAt))
+	// string "ClearedVolumes"
+	o = append(o, 0xae, 0x43, 0x6c, 0x65, 0x61, 0x72, 0x65, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ClearedVolumes)))
+	for za0002 := range z.ClearedVolumes {
+		o = msgp.AppendUint32(o, uint32(z.ClearedVolumes[za0002]))
+	}
+	// string "ID"
+	o = append(o, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.ID)
+	// string "BaseID"
+	o = append(o, 0xa6, 0x42, 0x61, 0x73, 0x65, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.BaseID)
 	// string "Volumes"
 	o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
-	for za0002 := range z.Volumes {
-		o, err = z.Volumes[za0002].MarshalMsg(o)
+	for za0003 := range z.Volumes {
+		o, err = z.Volumes[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Volumes", za0002)
+			err = msgp.WrapError(err, "Volumes", za0003)
 			return
 		}
+	}
+	// string "RemovedVolumes"
+	o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedVolumes)))
+	for za0004 := range z.RemovedVolumes {
+		o = msgp.AppendUint32(o, uint32(z.RemovedVolumes[za0004]))
 	}
 	// string "PlannedAt"
 	o = append(o, 0xa9, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64, 0x41, 0x74)
@@ -1653,38 +1680,104 @@ func (z *usageReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.CountedAt = clustermap.ClusterTime(zb0007)
 			}
-		case "Volumes":
+		case "ClearedVolumes":
 			var zb0008 uint32
 			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Volumes")
+				err = msgp.WrapError(err, "ClearedVolumes")
 				return
 			}
 			if zb0008 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Volumes) >= int(zb0008) {
-				z.Volumes = (z.Volumes)[:zb0008]
+			if cap(z.ClearedVolumes) >= int(zb0008) {
+				z.ClearedVolumes = (z.ClearedVolumes)[:zb0008]
 			} else {
-				z.Volumes = make([]volumeUsage, zb0008)
+				z.ClearedVolumes = make([]clustermap.VolumeID, zb0008)
 			}
-			for za0002 := range z.Volumes {
-				bts, err = z.Volumes[za0002].UnmarshalMsg(bts)
+			for za0002 := range z.ClearedVolumes {
+				{
+					var zb0009 uint32
+					zb0009, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ClearedVolumes", za0002)
+						return
+					}
+					z.ClearedVolumes[za0002] = clustermap.VolumeID(zb0009)
+				}
+			}
+		case "ID":
+			z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "BaseID":
+			z.BaseID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BaseID")
+				return
+			}
+		case "Volumes":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Volumes")
+				return
+			}
+			if zb0010 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Volumes) >= int(zb0010) {
+				z.Volumes = (z.Volumes)[:zb0010]
+			} else {
+				z.Volumes = make([]volumeUsage, zb0010)
+			}
+			for za0003 := range z.Volumes {
+				bts, err = z.Volumes[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Volumes", za0002)
+					err = msgp.WrapError(err, "Volumes", za0003)
 					return
+				}
+			}
+		case "RemovedVolumes":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedVolumes")
+				return
+			}
+			if zb0011 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedVolumes) >= int(zb0011) {
+				z.RemovedVolumes = (z.RemovedVolumes)[:zb0011]
+			} else {
+				z.RemovedVolumes = make([]clustermap.VolumeID, zb0011)
+			}
+			for za0004 := range z.RemovedVolumes {
+				{
+					var zb0012 uint32
+					zb0012, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RemovedVolumes", za0004)
+						return
+					}
+					z.RemovedVolumes[za0004] = clustermap.VolumeID(zb0012)
 				}
 			}
 		case "PlannedAt":
 			{
-				var zb0009 int64
-				zb0009, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0013 int64
+				zb0013, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "PlannedAt")
 					return
 				}
-				z.PlannedAt = clustermap.ClusterTime(zb0009)
+				z.PlannedAt = clustermap.ClusterTime(zb0013)
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -1700,11 +1793,11 @@ func (z *usageReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *usageReport) Msgsize() (s int) {
-	s = 1 + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (21 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + 10 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize
-	for za0002 := range z.Volumes {
-		s += z.Volumes[za0002].Msgsize()
+	s = 1 + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (21 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + 10 + msgp.Int64Size + 15 + msgp.ArrayHeaderSize + (len(z.ClearedVolumes) * (msgp.Uint32Size)) + 3 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Volumes {
+		s += z.Volumes[za0003].Msgsize()
 	}
-	s += 10 + msgp.Int64Size
+	s += 15 + msgp.ArrayHeaderSize + (len(z.RemovedVolumes) * (msgp.Uint32Size)) + 10 + msgp.Int64Size
 	return
 }
 

@@ -21,6 +21,8 @@ const (
 	smallVolumeDivisor      = 8
 	minSmallVolumeCount     = 16
 	smallVolumeShareDivisor = 20
+	// maxScannedEntriesPerMerge keeps the restarts of a large cluster, each of which seals volumes early, from causing scans of its whole index.
+	maxScannedEntriesPerMerge = 1_000_000
 )
 
 // storageSpace is the sum over the storage servers that answered.
@@ -115,7 +117,7 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 	if !space.isShort(current) {
 		candidates = deferScan(deferExpiring(candidates, current, counts), counts, options)
 	}
-	if len(small) > max(minSmallVolumeCount, current.Volumes.CountVolumes()/smallVolumeShareDivisor) {
+	if len(small) > max(minSmallVolumeCount, current.Volumes.CountVolumes()/smallVolumeShareDivisor) && isMergeWorthItsScan(small, counts) {
 		candidates = append(candidates, small...)
 	}
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.getLiveRatio(), right.getLiveRatio()) })
@@ -141,6 +143,13 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 	}
 	result.sealed = append(result.sealed, selectAgingVolumes(current, counts, activity)...)
 	return result
+}
+
+// isMergeWorthItsScan estimates the scan for all of small as the longest for any, as deferScan does.
+func isMergeWorthItsScan(small []candidate, counts *volumeCounts) bool {
+	return !slices.ContainsFunc(small, func(listed candidate) bool {
+		return counts.volumes[listed.volume.ID].ScanEntryCount > int64(len(small))*maxScannedEntriesPerMerge
+	})
 }
 
 // applyPlan changes draft, which may be newer than the map of the plan.

@@ -26,14 +26,42 @@ type reporter struct {
 	isCleared func(groupReference, clustermap.ShardID) bool
 	// getRefreshedBefore is that of the refresher.
 	getRefreshedBefore func(markScope) clustermap.ClusterTime
-	// plannedAt is from the latest usageReply. Only reportVolumes uses it.
-	plannedAt clustermap.ClusterTime
+	// Only reportVolumes uses these. plannedAt is from the latest usageReply, and baseVolumes is the planner's copy of the report baseID.
+	plannedAt   clustermap.ClusterTime
+	baseID      uint64
+	baseVolumes []volumeUsage
 }
 
-// reportVolumes sends the planner the volumes that the server's shards may point into.
+// reportVolumes sends the planner the changes of the volumes that the server's shards may point into, and the condemned ones that they do not.
 func (r *reporter) reportVolumes() {
-	report, volumes := &usageReport{PlannedAt: r.plannedAt, CountedAt: clustermap.EndOfTime}, map[clustermap.VolumeID]volumeUsage{}
-	err := r.Owner.ReadVolumeUsage(func(shard *metadata.ShardUsage) {
+	report, volumes, err := r.countVolumes()
+	if err != nil || len(report.Shards) == 0 {
+		return
+	}
+	for volume := range r.Watcher.GetMap().Volumes.IterateVolumes(clustermap.VolumeCondemned) {
+		// A row proves nothing by its count, so it keeps its volume even if that is 0 (R22).
+		if _, hasRow := searchUsage(volumes, volume.ID); !hasRow {
+			report.ClearedVolumes = append(report.ClearedVolumes, volume.ID)
+		}
+	}
+	reply, err := r.sendChanges(*report, volumes)
+	if err == nil && reply.LacksBase {
+		r.baseID, r.baseVolumes = 0, nil
+		reply, err = r.sendChanges(*report, volumes)
+	}
+	if err != nil {
+		r.recordFailure(slog.LevelDebug, "reporting live bytes failed", err)
+		return
+	}
+	r.isUrgent.Store(reply.IsUrgent)
+	r.plannedAt = max(r.plannedAt, reply.PlannedAt)
+}
+
+// countVolumes returns a report without volumes, and the sorted sums of the rows of its shards.
+func (r *reporter) countVolumes() (report *usageReport, volumes []volumeUsage, err error) {
+	report = &usageReport{PlannedAt: r.plannedAt, CountedAt: clustermap.EndOfTime}
+	var rows []volumeUsage
+	err = r.Owner.ReadVolumeUsage(func(shard *metadata.ShardUsage) {
 		now := shard.Map.ClusterTime
 		report.Shards = append(report.Shards, reportedShard{ID: shard.ID, Epoch: shard.Epoch, MapVersion: shard.Map.Version})
 		report.CountedAt = min(report.CountedAt, now)
@@ -44,31 +72,28 @@ func (r *reporter) reportVolumes() {
 			if cutoff := group.Key.GetCutoff(shard.Map); cutoff > 0 {
 				lifetime = now - cutoff
 			}
+			rows = rows[:0]
 			for _, row := range group.Volumes {
-				volumes[row.ID] = volumes[row.ID].addUsage(volumeUsage{row.ID, row.LiveBytes, entryCount, lifetime})
+				rows = append(rows, volumeUsage{row.ID, row.LiveBytes, entryCount, lifetime})
 			}
+			volumes = addUsages(volumes, rows)
 		}
 	})
-	if err != nil || len(report.Shards) == 0 {
-		return
+	for index := range volumes {
+		volumes[index].LiveBytes = max(volumes[index].LiveBytes, 0)
 	}
-	for _, id := range slices.Sorted(maps.Keys(volumes)) {
-		// A row proves nothing by its count, so its volume is reported even if that is 0 (R22).
-		sum := volumes[id]
-		sum.LiveBytes = max(sum.LiveBytes, 0)
-		report.Volumes = append(report.Volumes, sum)
-	}
-	reply, err := callPlanner(reportUsage, r.Endpoint, r.Watcher, report, r.options.CallTimeout)
-	if err != nil {
-		r.recordFailure(slog.LevelDebug, "reporting live bytes failed", err)
-		return
-	}
-	r.isUrgent.Store(reply.IsUrgent)
-	r.plannedAt = max(r.plannedAt, reply.PlannedAt)
+	return report, volumes, err
 }
 
-func (u volumeUsage) addUsage(other volumeUsage) volumeUsage {
-	return volumeUsage{other.ID, u.LiveBytes + other.LiveBytes, u.ScanEntryCount + other.ScanEntryCount, max(u.Lifetime, other.Lifetime)}
+// sendChanges sends report with the changes from r.baseVolumes to volumes, and makes it the base if the planner has recorded it.
+func (r *reporter) sendChanges(report usageReport, volumes []volumeUsage) (*usageReply, error) {
+	report.ID, report.BaseID = r.Endpoint.Runtime.Random()|1, r.baseID
+	report.setChanges(r.baseVolumes, volumes)
+	reply, err := callPlanner(reportUsage, r.Endpoint, r.Watcher, &report, r.options.CallTimeout)
+	if err == nil && !reply.LacksBase {
+		r.baseID, r.baseVolumes = report.ID, report.applyChanges(r.baseVolumes)
+	}
+	return reply, err
 }
 
 // reportBuckets sends the server's share of each bucket.

@@ -50,9 +50,9 @@ func (p *volumePlanner) handleUsageReport(report *usageReport) (*usageReply, err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.reports.recordReport(report)
+	isRecorded := p.reports.recordReport(report)
 	p.plannedAt = max(p.plannedAt, report.PlannedAt)
-	return &usageReply{IsUrgent: p.isSpaceShort.Load(), PlannedAt: p.plannedAt}, nil
+	return &usageReply{LacksBase: !isRecorded, IsUrgent: p.isSpaceShort.Load(), PlannedAt: p.plannedAt}, nil
 }
 
 func (p *volumePlanner) handleUploadReport(report *uploadReport) (*rpc.Empty, error) {

@@ -62,7 +62,7 @@ func (h *Histogram) AddSlot(slot Slot) {
 }
 
 // AddHistogram adds other.
-func (h *Histogram) AddHistogram(other Histogram) { *h = addItems(*h, other, getSlotLast, sumSlots) }
+func (h *Histogram) AddHistogram(other Histogram) { *h = AddItems(*h, other, getSlotLast, sumSlots) }
 
 // Prune removes the empty slots and those below cutoff, and merges the others into their slots at time now.
 func (h *Histogram) Prune(cutoff, now clustermap.ClusterTime) {

@@ -46,7 +46,7 @@ func (g *Group) getUncoveredBytes(current *clustermap.Map) (byteCount int64) {
 
 // ReplaceSizes returns sizes with the value of each bucket in changed. Both are sorted by ID, and sizes is modified.
 func ReplaceSizes(sizes, changed []BucketSize) []BucketSize {
-	return addItems(sizes, changed, getSizeBucket, func(_, replacement BucketSize) BucketSize { return replacement })
+	return AddItems(sizes, changed, getSizeBucket, func(_, replacement BucketSize) BucketSize { return replacement })
 }
 
 // FindSize returns the ByteCount of bucket id in sizes, which is sorted by ID, or 0.

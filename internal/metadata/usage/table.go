@@ -114,7 +114,7 @@ func (t *Table) AddTable(other *Table) {
 		if source := &other.Groups[index]; !source.isEmpty() {
 			target := t.GetGroup(source.Key)
 			target.Slots.AddHistogram(source.Slots)
-			target.Volumes = addItems(target.Volumes, source.Volumes, getVolumeID, sumRows)
+			target.Volumes = AddItems(target.Volumes, source.Volumes, getVolumeID, sumRows)
 		}
 	}
 }
@@ -204,8 +204,8 @@ func addItem[Item any, ID cmp.Ordered](items []Item, item Item, getID func(Item)
 	return items
 }
 
-// addItems adds the sorted list added to the sorted list items. It moves each element of items at most once.
-func addItems[Item any, ID cmp.Ordered](items, added []Item, getID func(Item) ID, sum func(left, right Item) Item) []Item {
+// AddItems adds the sorted list added to the sorted list items. It moves each element of items at most once.
+func AddItems[Item any, ID cmp.Ordered](items, added []Item, getID func(Item) ID, sum func(left, right Item) Item) []Item {
 	var absent []Item
 	start := 0
 	for _, item := range added {

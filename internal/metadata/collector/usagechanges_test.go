@@ -1,0 +1,44 @@
+package collector
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"tenure/internal/cluster/clustermap"
+)
+
+func TestPlannerFollowsTheChangesOfAnOwner(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var reports latestReports
+		var base []volumeUsage
+		for id := range uint64(6) {
+			var volumes []volumeUsage
+			for volumeID := range clustermap.VolumeID(8) {
+				if liveBytes := rapid.Int64Range(-1, 1).Draw(t, "live bytes"); liveBytes >= 0 {
+					lifetime := rapid.SampledFrom([]clustermap.ClusterTime{0, 1, 100, 110, 120}).Draw(t, "lifetime")
+					volumes = append(volumes, volumeUsage{volumeID, liveBytes, rapid.Int64Range(90, 130).Draw(t, "entries"), lifetime})
+				}
+			}
+			report := &usageReport{Shards: []reportedShard{{}}, ID: id + 1, BaseID: id}
+			report.setChanges(base, volumes)
+			base = report.applyChanges(base)
+			require.True(t, reports.recordReport(report))
+			require.Equal(t, id == 0, reports.recordReport(report), "a duplicate of changes applies once")
+			counts := reports.sumCounts(1).volumes
+			require.Len(t, counts, len(volumes))
+			for _, volume := range volumes {
+				require.Equal(t, volume.LiveBytes, counts[volume.ID].LiveBytes)
+				require.InEpsilon(t, volume.ScanEntryCount, counts[volume.ID].ScanEntryCount, 0.125)
+				require.InDelta(t, int64(volume.Lifetime), int64(counts[volume.ID].Lifetime), float64(volume.Lifetime)/8)
+			}
+		}
+	})
+}
+
+func TestReportOmitsTheVolumesWhoseLiveBytesAreUnchanged(t *testing.T) {
+	var report usageReport
+	report.setChanges([]volumeUsage{{1, 10, 1000, 500}, {2, 10, 1000, 500}, {3, 10, 1000, 500}}, []volumeUsage{{2, 10, 1010, 505}, {3, 9, 1010, 505}})
+	require.Equal(t, usageReport{Volumes: []volumeUsage{{3, 9, 1010, 505}}, RemovedVolumes: []clustermap.VolumeID{1}}, report)
+}
