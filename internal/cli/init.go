@@ -21,6 +21,7 @@ type initOptions struct {
 	roleHosts map[config.Role]*[]string
 	layout    config.Layout
 	useTLS    bool
+	planned   plannedSize
 }
 
 func newInitCommand() *cobra.Command {
@@ -32,8 +33,10 @@ func newInitCommand() *cobra.Command {
 		Long: `Write the configuration file of a new cluster, with new secrets and certificates.
 
 A host is an IP address or DNS name that every node can reach, optionally followed
-by @ZONE. Repeat a host in a role's list to run several nodes of that role on it.`,
-		Example: `  tenure init --hosts 10.0.0.1,10.0.0.2,10.0.0.3
+by @ZONE. Repeat a host in a role's list to run several nodes of that role on it.
+
+The number of shards is fixed at the first start, so state the size that you plan for.`,
+		Example: `  tenure init --hosts 10.0.0.1,10.0.0.2,10.0.0.3 --planned-objects 30e9
   tenure init --hosts s1@east,s2@west,s3@north --gateway-hosts g1,g2 --metadata-hosts m1,m2,m3`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.writeConfig(command, settings) },
@@ -45,7 +48,11 @@ by @ZONE. Repeat a host in a role's list to run several nodes of that role on it
 		options.roleHosts[role] = flags.StringSlice(string(role)+"-hosts", nil, "hosts of the "+string(role)+" nodes")
 	}
 	flags.StringVar(&settings.Cluster.Backend, "backend", settings.Cluster.Backend, "metadata backend: ordered or widecolumn")
-	flags.IntVar(&settings.Cluster.ShardCount, "shard-count", settings.Cluster.ShardCount, "number of shards, fixed at the first start")
+	flags.Float64Var(&options.planned.objectCount, "planned-objects", 0, "the most objects that the cluster will hold, such as 30e9")
+	flags.Float64Var(&options.planned.writesPerSecond, "planned-writes", 0, "the most writes per second that the cluster will take")
+	flags.IntVar(&settings.Cluster.ShardCount, "shard-count", settings.Cluster.ShardCount, "number of shards; a larger plan or more metadata hosts raise the default")
+	command.MarkFlagsMutuallyExclusive("shard-count", "planned-objects")
+	command.MarkFlagsMutuallyExclusive("shard-count", "planned-writes")
 	flags.StringVar(&options.layout.DataDirectory, "data-dir", "/var/lib/tenure", "parent of the nodes' data directories")
 	flags.IntVar(&options.layout.S3Port, "s3-port", 9000, "S3 port of a host's first gateway")
 	flags.IntVar(&options.layout.BasePort, "base-port", 7000, "first of the 400 ports for calls between nodes and for monitoring")
@@ -71,7 +78,13 @@ func (o *initOptions) writeConfig(command *cobra.Command, settings *config.Confi
 		}
 		o.layout.Hosts[role] = hosts
 	}
-	settings.Nodes = o.layout.BuildNodes()
+	settings.Nodes, o.planned.metadataServerCount = o.layout.BuildNodes(), len(o.layout.Hosts[config.RoleMetadata])
+	if !command.Flags().Changed("shard-count") {
+		var err error
+		if settings.Cluster.ShardCount, err = o.planned.chooseShardCount(settings.Cluster.ShardCount); err != nil {
+			return err
+		}
+	}
 	if o.useTLS || !command.Flags().Changed("tls") && !settings.IsLoopbackOnly() {
 		if err := settings.EnableTLS(); err != nil {
 			return err
@@ -89,5 +102,7 @@ func (o *initOptions) writeConfig(command *cobra.Command, settings *config.Confi
 		fmt.Fprintf(table, "  on %s:\ttenure %s --config %s --name %s\n", node.Host, node.Role, o.path, node.Name)
 	}
 	fmt.Fprintf(table, "\nThen create the cluster, once and from any host:\n\n  tenure create --config %s\n", o.path)
+	fmt.Fprintf(table, "\nIts count of %s.\nThat count is fixed once the cluster is created; see --planned-objects and --planned-writes.\n",
+		describeShardCount(settings.Cluster.ShardCount))
 	return table.Flush()
 }

@@ -22,6 +22,9 @@ import (
 // FileName is the name of the configuration file in a directory.
 const FileName = "tenure.toml"
 
+// MaxShardCount limits Cluster.ShardCount.
+const MaxShardCount = 16384
+
 // Role is the job of a node.
 type Role string
 
