@@ -50,7 +50,7 @@ The number of shards is fixed at the first start, so state the size that you pla
 	flags.StringVar(&settings.Cluster.Backend, "backend", settings.Cluster.Backend, "metadata backend: ordered or widecolumn")
 	flags.Float64Var(&options.planned.objectCount, "planned-objects", 0, "the most objects that the cluster will hold, such as 30e9")
 	flags.Float64Var(&options.planned.writesPerSecond, "planned-writes", 0, "the most writes per second that the cluster will take")
-	flags.IntVar(&settings.Cluster.ShardCount, "shard-count", settings.Cluster.ShardCount, "number of shards; a larger plan or more metadata hosts raise the default")
+	flags.IntVar(&settings.Cluster.ShardCount, "shard-count", settings.Cluster.ShardCount, "number of shards; a plan or many metadata hosts raise the default")
 	command.MarkFlagsMutuallyExclusive("shard-count", "planned-objects")
 	command.MarkFlagsMutuallyExclusive("shard-count", "planned-writes")
 	flags.StringVar(&options.layout.DataDirectory, "data-dir", "/var/lib/tenure", "parent of the nodes' data directories")

@@ -127,7 +127,8 @@ func (s *storageManager) checkDiskChange(current *clustermap.Map, claim *control
 	view := s.getView(current)
 	if claim.WasRegistered {
 		// A disk of an abandoned history may be the one that replaced the listed disk.
-		if !current.Includes(claim.DiskPosition) || current.Volumes.HasVolume(func(volume clustermap.Volume) bool { return view.mayNeedReplacedDisk(&volume, name) }) {
+		mayNeedDisk := func(volume clustermap.Volume) bool { return view.mayNeedReplacedDisk(&volume, name) }
+		if !current.Includes(claim.DiskPosition) || current.Volumes.HasVolume(mayNeedDisk) {
 			return nil
 		}
 		return fmt.Errorf("%w: its disk was replaced by that of %s, and each of its volumes has a complete copy elsewhere; keep data_dir until 'tenure fsck' passes, and then start this machine with an empty one",

@@ -24,7 +24,8 @@ func storeEmptyReplicas(t testing.TB, c *extenttest.Cluster, replicaCount int) *
 			encoded, err := storage.EncodeEmptyCatalog(next.NextVolumeID)
 			require.NoError(t, err)
 			require.NoError(t, disk.WriteCatalog(next.NextVolumeID, encoded))
-			next.Volumes = next.Volumes.PutVolume(clustermap.Volume{ID: next.NextVolumeID, State: clustermap.VolumeSealed, Replicas: clustermaptest.NewReplicas(server.Name)})
+			replicas := clustermaptest.NewReplicas(server.Name)
+			next.Volumes = next.Volumes.PutVolume(clustermap.Volume{ID: next.NextVolumeID, State: clustermap.VolumeSealed, Replicas: replicas})
 			next.NextVolumeID++
 		}
 	})

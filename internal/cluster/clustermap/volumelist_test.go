@@ -27,7 +27,8 @@ func (m volumeModel) findVolume(id clustermap.VolumeID, states []clustermap.Volu
 func drawVolumeChanges(t *rapid.T, list clustermap.VolumeList, model volumeModel) (clustermap.VolumeList, volumeModel) {
 	model = maps.Clone(model)
 	for range rapid.IntRange(0, 40).Draw(t, "change count") {
-		id := rapid.SampledFrom([]clustermap.VolumeID{0, 240, 1 << 20, math.MaxUint32 - 20}).Draw(t, "base") + clustermap.VolumeID(rapid.IntRange(0, 20).Draw(t, "offset"))
+		id := rapid.SampledFrom([]clustermap.VolumeID{0, 240, 1 << 20, math.MaxUint32 - 20}).Draw(t, "base")
+		id += clustermap.VolumeID(rapid.IntRange(0, 20).Draw(t, "offset"))
 		if state := clustermap.VolumeState(rapid.IntRange(0, 3).Draw(t, "state")); state > clustermap.VolumeCondemned {
 			list = list.RemoveVolume(id)
 			delete(model, id)

@@ -70,7 +70,7 @@ type Cluster struct {
 	RepairDelay     Duration `toml:"repair_delay" comment:"A storage or backend server that has failed for this long has its data copied elsewhere."`
 	ScrubPeriod     Duration `toml:"scrub_period" comment:"Time in which each storage and backend server reads and verifies all that it stores."`
 	RepairRate      ByteSize `toml:"repair_rate" comment:"Bytes per second that one storage or backend server receives for repair, drain and catch-up."`
-	VolumeSize      ByteSize `toml:"volume_size" comment:"The unit of repair and of space reclamation. auto lets it grow with the stored data, from 256MiB to 16GiB."`
+	VolumeSize      ByteSize `toml:"volume_size" comment:"The unit of repair and of space reclamation. auto grows with the data, from 256MiB to 16GiB."`
 	IndexCacheSize  ByteSize `toml:"index_cache_size" comment:"Memory of each metadata server's cache of index entries."`
 }
 

@@ -80,7 +80,8 @@ func (c *Config) findProblems() []problem {
 	v.requireName("cluster.id", cluster.ID)
 	v.requireSecret("cluster.secret", cluster.Secret, 32)
 	v.require(cluster.Backend == BackendOrdered || cluster.Backend == BackendWideColumn, "cluster.backend", "%q is invalid; use %q or %q", cluster.Backend, BackendOrdered, BackendWideColumn)
-	v.require(cluster.ShardCount >= 1 && cluster.ShardCount <= MaxShardCount, "cluster.shard_count", "%d is invalid; use 1 to %d", cluster.ShardCount, MaxShardCount)
+	v.require(cluster.ShardCount >= 1 && cluster.ShardCount <= MaxShardCount, "cluster.shard_count",
+		"%d is invalid; use 1 to %d", cluster.ShardCount, MaxShardCount)
 	v.requireDuration("cluster.lease_duration", cluster.LeaseDuration, "500ms", "3s") // P5 needs at most 3 s.
 	v.requireDuration("cluster.retry_window", cluster.RetryWindow, "10s", "168h")
 	v.requireDuration("cluster.request_age_limit", cluster.RequestAgeLimit, "2m", "24h") // A sixteenth of it must exceed a step of cluster time (R16).
