@@ -46,7 +46,7 @@ A missed wake-up therefore costs 250 ms.
 
 | CPU time until every catalog is loaded (`BenchmarkStart`) | 2,500 replicas | 10,000 | 40,000 |
 |---|---|---|---|
-| Before | 0.63 s | 9.2 s | OLD40K |
+| Before | 0.63 s | 9.2 s | 336 s, in one run on a shared core |
 | After | 0.010 s | 0.047 s | 0.33 s |
 
 The scans remain a term of replicas times seconds. It shows at 40,000, which [growing volumes](volume-sizes.md) no longer reach.
