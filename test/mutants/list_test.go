@@ -162,7 +162,7 @@ func listDataMutants() []mutant {
 			"volume == nil || volume.State == clustermap.VolumeCondemned", "volume == nil").
 			setTest("internal/gateway", "TestBodyInCondemnedVolumeIsUploadedAgain"),
 		newMutant(19, "a count from before the condemnation deletes a volume", "metadata/collector/confirmations.go", "volume.ChangedAt <= shard.MapVersion && ", "").
-			setTest("internal/metadata/collector", "TestRemovalWaitsForOwnerWithStaleMap"),
+			setTest("internal/metadata/collector", "TestCountFromBeforeTheCondemnationConfirmsNothing"),
 		newMutant(19, "one shard's confirmation deletes a volume", "metadata/collector/confirmations.go", "} else if !slices.Contains(c.isConfirmed[id], false) {", "} else if slices.Contains(c.isConfirmed[id], true) {").
 			setTest("internal/metadata/collector", "TestRemovalWaitsForEveryShard"),
 		newMutant(19, "a shard with a row of a volume confirms it", "metadata/collector/confirmations.go", "; !isCleared {", "; !isCleared && false {").

@@ -63,6 +63,24 @@ func TestRemovalWaitsForOwnerWithStaleMap(t *testing.T) {
 	})
 }
 
+func TestCountFromBeforeTheCondemnationConfirmsNothing(t *testing.T) {
+	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+		late, owner := c.uploadBody("late"), c.owners[1]
+		id := c.sealOpenVolume()
+		owner.afterSnapshot = func() error { // Between its count and its report, the owner accepts a pointer, and then learns of the condemnation.
+			owner.afterSnapshot, owner.relocationError = nil, errors.New("no space")
+			owner.putEntry(late)
+			c.changeMap(func(draft *clustermap.Map) {
+				clustermaptest.EditVolume(draft, id, func(volume *clustermap.Volume) { volume.State, volume.ChangedAt = clustermap.VolumeCondemned, draft.Version })
+			})
+			return nil
+		}
+		c.requireLastingState(id, clustermap.VolumeCondemned)
+		owner.relocationError = nil
+		c.waitForRemoval(id)
+	})
+}
+
 func TestRemovalWaitsForEveryShard(t *testing.T) {
 	faults := map[string]func(c *fakeCluster) (undo func()){
 		"failing scans": func(c *fakeCluster) func() {
