@@ -93,8 +93,15 @@ func TestDamageIsSavedWhileThePartnerIsSilent(t *testing.T) {
 	})
 }
 
+// In half of the seeds or more, the loss is found and repaired even if the write misses it.
 func TestWriteFindsTheRestOfADeletedFileThatWasNotOpen(t *testing.T) {
-	extenttest.Run(t, 5, 2, func(c *extenttest.Cluster) {
+	for seed := range uint64(20) {
+		writeAfterFilesAreDeleted(t, seed)
+	}
+}
+
+func writeAfterFilesAreDeleted(t *testing.T, seed uint64) {
+	extenttest.Run(t, seed, 2, func(c *extenttest.Cluster) {
 		server := c.Servers[0]
 		c.ServerOptions.MaxOpenFiles, c.ServerOptions.ScrubDelay = 0, time.Hour
 		c.StartServer(server)
