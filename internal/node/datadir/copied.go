@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -67,28 +68,33 @@ func readLastWriteTime(path string) (latest time.Time, err error) {
 }
 
 // AcceptCopy makes a copied directory durable, since tar, cp and rsync sync nothing. Afterwards IsCopy returns false.
-// It does nothing to another directory, since a sync of the file system also waits for every other writer.
+// It syncs nothing if the lock file is unchanged, since a sync of the file system also waits for every other writer.
 func AcceptCopy(path string) error {
-	isCopy, err := IsCopy(path)
-	if err != nil {
-		return err
-	}
-	syncedPath := filepath.Join(path, syncedFileName)
-	if isCopy {
-		if err := errors.Join(syncFileSystem(path), syncFileSystem(GetContentPath(path))); err != nil {
-			return err
-		}
-	} else if _, err := os.Stat(syncedPath); err == nil {
-		return nil
-	}
 	instance, changeNanoseconds, err := readInstance(path)
 	if err != nil {
 		return err
 	}
-	if writeFileAsOwner(path, syncedFileName, fmt.Appendln(nil, instance.Inode, changeNanoseconds)) != nil {
+	syncedPath, current := filepath.Join(path, syncedFileName), fmt.Appendln(nil, instance.Inode, changeNanoseconds)
+	stored, _ := os.ReadFile(syncedPath)
+	if bytes.Equal(stored, current) {
+		return nil
+	}
+	isCopy, err := IsCopy(path)
+	if err == nil && (isCopy || len(stored) > 0) { // A copy onto existing files changes only the change time.
+		err = syncFileSystems(path)
+	}
+	if err != nil {
+		return err
+	}
+	if writeFileAsOwner(path, syncedFileName, current) != nil {
 		return os.RemoveAll(syncedPath) // A node must start on a full disk. Its first write makes IsCopy return false.
 	}
 	return nil
+}
+
+// syncFileSystems covers the data directory at path, whose content may be a mount point.
+func syncFileSystems(path string) error {
+	return errors.Join(syncFileSystem(path), syncFileSystem(GetContentPath(path)))
 }
 
 func syncFileSystem(path string) error {

@@ -62,3 +62,23 @@ func TestIsCopyIgnoresChangesOfAttributes(t *testing.T) {
 		}
 	}
 }
+
+func TestFilesThatWereOverwrittenInPlaceAreSynced(t *testing.T) {
+	t.Parallel()
+	path := t.TempDir()
+	directory, err := Open(path, testIdentity)
+	require.NoError(t, err)
+	defer directory.Close()
+	require.NoError(t, directory.Activate())
+	segmentPath := filepath.Join(directory.ContentPath, "segment")
+	time.Sleep(20 * time.Millisecond) // File times have the resolution of a clock tick.
+	require.NoError(t, errors.Join(os.WriteFile(segmentPath, make([]byte, 1<<16), 0o600), os.Chmod(filepath.Join(path, lockFileName), 0o600)))
+	require.NoError(t, directory.Activate())
+	require.Zero(t, countUnsyncedPages(t, segmentPath))
+
+	require.NoError(t, os.WriteFile(segmentPath, make([]byte, 1<<16), 0o600))
+	stopped, err := OpenStopped(path)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(stopped.Stamp("beta", func() error { return nil }), stopped.Close()))
+	require.Zero(t, countUnsyncedPages(t, segmentPath))
+}
