@@ -15,6 +15,9 @@ the certificates do not name it, access keys derive from `cluster.secret`, and n
 
 **The configuration file** is edited in place, since saving it would drop the operator's comments. A new ID keeps the first ID as its prefix. That tells a file that an interrupted restore has changed from another cluster's, without any record of earlier plans.
 
+**Evidence.** `test/identity/restore_test.go` applies the triggers of the five bugs in eight cases, with each node on a host of its own. With a build whose restore keeps the cluster ID, seven show their bug:
+an acknowledged write in the abandoned history (214), a server that never joins (275), or an outage (214, 348, 382, 383). The eighth, an empty oldest server, did not show it in that run.
+
 ## Recognizing a copy
 
 `synced` held the inode and the change time of `lock`, and a difference only cost a sync. Now it makes a node wait, so a false positive on every disk is an outage, and `chown -R` or a relabeling would cause one.

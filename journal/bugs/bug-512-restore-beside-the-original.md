@@ -3,7 +3,7 @@
 **How it showed,** once: 68 s of failed handshakes, and `tenure status --wait 1m` failed. No log or status of that run remains.
 
 **Attempts.** 119 restores at new addresses beside a running original were all healthy within 7 s. They varied TLS, 3 to 6 backend servers, a kill or a staggered stop before the backup,
-the order and delays of the start, and snapshots or `tenure restore`, on a machine with a load of 20 to 130. So the cause of the failed wait is unknown.
+the order and delays of the start, and snapshots or `tenure restore`, on a machine with a load of 20 to 130. So the cause of the failed wait is unknown. After the changes below, 20 more with `tenure restore` took 1.7 to 4.0 s.
 
 **Found on the way.**
 
