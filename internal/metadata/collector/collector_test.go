@@ -71,7 +71,9 @@ func TestCountFromBeforeTheCondemnationConfirmsNothing(t *testing.T) {
 			owner.afterSnapshot, owner.relocationError = nil, errors.New("no space")
 			owner.putEntry(late)
 			c.changeMap(func(draft *clustermap.Map) {
-				clustermaptest.EditVolume(draft, id, func(volume *clustermap.Volume) { volume.State, volume.ChangedAt = clustermap.VolumeCondemned, draft.Version })
+				clustermaptest.EditVolume(draft, id, func(volume *clustermap.Volume) {
+					volume.State, volume.ChangedAt = clustermap.VolumeCondemned, draft.Version
+				})
 			})
 			return nil
 		}
