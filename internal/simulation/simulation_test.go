@@ -28,6 +28,8 @@ var (
 func TestMain(m *testing.M) {
 	// A run allocates much and retains little, so collection at the default rate takes a sixth of the time.
 	debug.SetGCPercent(600)
+	// A sync.Pool field keeps its finished cluster reachable for one more collection. Without a limit, that garbage raises each next heap goal.
+	debug.SetMemoryLimit(8 << 30)
 	if flag.Parse(); testing.Short() {
 		*seedCount, *processCount = min(*seedCount, 10), 100
 	}
