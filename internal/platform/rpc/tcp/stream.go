@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/rpc"
 )
@@ -24,8 +25,13 @@ const bulkTimeoutFactor = 5
 
 func isBulkLane(lane rpc.Lane) bool { return lane == rpc.LaneData || lane == rpc.LaneBackground }
 
-// maxRecordBatchBytes limits the TLS records that are collected for one system call.
-const maxRecordBatchBytes = 256 << 10
+const (
+	// maxRecordBatchBytes limits the TLS records that are collected for one system call.
+	maxRecordBatchBytes = 256 << 10
+	// recordPayloadBytes is the most plaintext of one TLS record, and maxRecordBytes its size on the wire (RFC 8446, section 5.2).
+	recordPayloadBytes = 16 << 10
+	maxRecordBytes     = 5 + recordPayloadBytes + 256
+)
 
 // stream is an authenticated connection.
 type stream struct {
@@ -104,9 +110,9 @@ func (s *stream) writeSegments(segments [][]byte) error {
 	}
 	defer clear(segments)
 	for _, segment := range segments {
-		for chunk := range slices.Chunk(segment, maxRecordBatchBytes) {
+		for chunk := range slices.Chunk(segment, recordPayloadBytes) {
 			_, err := s.Write(chunk)
-			if err == nil && len(s.buffered.records) >= maxRecordBatchBytes {
+			if err == nil && len(s.buffered.records.GetBytes()) > maxRecordBatchBytes-maxRecordBytes {
 				err = s.buffered.flushRecords()
 			}
 			if err != nil {
@@ -123,8 +129,9 @@ type bufferedSocket struct {
 	net.Conn
 	reader *bufio.Reader
 	// isBatching is set after the handshakes. Only flushRecords then writes to the socket.
-	isBatching     bool
-	records, spare []byte
+	isBatching bool
+	// records is nil between writes. So the connections of a loop use the same buffer, which stays in the processor's cache.
+	records *buffer.Buffer
 }
 
 func (b *bufferedSocket) Read(data []byte) (int, error) { return b.reader.Read(data) }
@@ -133,12 +140,18 @@ func (b *bufferedSocket) Write(data []byte) (int, error) {
 	if !b.isBatching {
 		return b.Conn.Write(data)
 	}
-	b.records = append(b.records, data...)
+	if b.records == nil {
+		b.records = buffer.Allocate(maxRecordBatchBytes)
+		b.records.Bytes = b.records.Bytes[:0]
+	}
+	b.records.Bytes = append(b.records.Bytes, data...)
 	return len(data), nil
 }
 
 func (b *bufferedSocket) flushRecords() error {
-	b.records, b.spare = b.spare[:0], b.records
-	_, err := b.Conn.Write(b.spare)
+	records := b.records
+	b.records = nil
+	defer records.Release()
+	_, err := b.Conn.Write(records.GetBytes())
 	return err
 }
