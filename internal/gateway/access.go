@@ -30,7 +30,7 @@ func (g *Gateway) ReloadAccessKey(id string) (*clustermap.AccessKey, clustermap.
 // FindPublicPrefix returns the version of a map in which a public prefix covers name, or 0 if none does in the latest map.
 func (g *Gateway) FindPublicPrefix(name object.Name) (clustermap.Version, error) {
 	return g.findPermission(func(current *clustermap.Map) bool {
-		bucket := current.FindBucketByName(name.Bucket)
+		bucket := g.bucketIndex.FindBucket(current, name.Bucket)
 		return bucket != nil && bucket.IsPublic(name.Key)
 	})
 }

@@ -23,7 +23,7 @@ func (g *Gateway) CreateBucket(caller object.Caller, name string) error {
 		write.Operation = metadatarpc.OperationFindOutcome
 	} else if latest.IsRevoked(caller.Authorization, clustermap.PermitAdministrator, name, "") {
 		write.Details.Status = metadatarpc.StatusAccessRevoked
-	} else if latest.FindBucketByName(name) != nil {
+	} else if g.bucketIndex.FindBucket(latest, name) != nil {
 		write.Details.Status = metadatarpc.StatusBucketExists
 	}
 	write.Object.Creator.ID = g.deriveRequestID(&object.Write{Caller: caller, Name: object.Name{Bucket: name}}, requestScope{operation: object.NameCreateBucket})

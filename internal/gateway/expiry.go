@@ -14,7 +14,7 @@ const bucketLifetimeRuleID = "expire-after"
 // FindLifetime returns the shortest lifetime that the known map gives to the object name, or to an upload of it. It reads no newer map.
 func (g *Gateway) FindLifetime(name object.Name, isUpload bool) (lifetime object.Lifetime) {
 	current := g.watcher.GetMap()
-	bucket := current.FindBucketByName(name.Bucket)
+	bucket := g.bucketIndex.FindBucket(current, name.Bucket)
 	if bucket == nil {
 		return lifetime
 	}

@@ -98,6 +98,7 @@ type Gateway struct {
 	admission *admissionController
 	lookups   [sched.MaxLoopCount]lookupTable
 
+	bucketIndex   clustermap.BucketIndex
 	contention    contentionTable
 	replaceMemory *sched.Semaphore
 	// pendingWrites and pendingLookups recycle what would otherwise be half of a gateway's garbage. They are
@@ -147,7 +148,7 @@ func (g *Gateway) GetBucket(name string) (*clustermap.Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	bucket := latest.FindBucketByName(name)
+	bucket := g.bucketIndex.FindBucket(latest, name)
 	if bucket == nil {
 		return nil, object.ErrNoSuchBucket
 	}
@@ -174,7 +175,7 @@ func (g *Gateway) refreshMap() (*clustermap.Map, error) {
 // resolveBucket trusts a stale map for a bucket's ID, since owners verify it, but never for its absence (R13).
 func (g *Gateway) resolveBucket(name string) (*clustermap.Bucket, error) {
 	if current := g.watcher.GetMap(); current != nil {
-		if bucket := current.FindBucketByName(name); bucket != nil {
+		if bucket := g.bucketIndex.FindBucket(current, name); bucket != nil {
 			return bucket, nil
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 // Limits on the configuration that the map holds. They bound the size of a snapshot.
 const (
-	MaxBucketCount      = 1000
+	MaxBucketCount      = 10_000
 	MaxAccessKeyCount   = 1000
 	MaxServerCount      = 4096 // For each role.
 	MaxDrainedNameCount = 4096
