@@ -63,6 +63,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [The gateway's CPU time for a small request](small-requests.md)
 - [The HTTP server](http-server.md)
 - [A protocol-neutral API in the gateway](gateway-api.md)
+- [Small costs in the gateway](gateway-small-costs.md)
 - [Event loops in the gateway](event-loops.md)
 - [Run to completion in every role](run-to-completion.md)
 - [Owners that use their cores](owner-loops.md)

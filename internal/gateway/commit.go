@@ -30,7 +30,9 @@ type pendingWrite struct {
 	reply   metadatarpc.Reply
 	// deletedBuckets lists the earlier IDs of name.Bucket in which an attempt of this request may have been decided.
 	deletedBuckets []clustermap.BucketID
-	// format1 is set if format 1, which normalized no parameter, gave the request other fingerprints than formats 2 and 3.
+	// includesFormat1 is set if a gateway of format 1 may have sent an earlier attempt.
+	includesFormat1 bool
+	// format1 is then set if format 1, which normalized no parameter, gave the request other fingerprints than formats 2 and 3.
 	format1 fingerprintPair
 	// discardCause is set if the body was not stored. See omitBody.
 	discardCause error
@@ -92,9 +94,7 @@ func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operatio
 	write.request.ReplyStorage = &write.reply
 	write.Object.Creator.ID = g.deriveRequestID(input, scope)
 	if scope.part.UploadID != "" {
-		write.Details = &metadatarpc.WriteDetails{
-			UploadID: scope.part.UploadID, PartNumber: scope.part.PartNumber, Format1RequestID: g.deriveRequestID(input, requestScope{operation: scope.operation}),
-		}
+		write.Details = &metadatarpc.WriteDetails{UploadID: scope.part.UploadID, PartNumber: scope.part.PartNumber}
 	}
 	bucket, err := g.resolveBucket(input.Bucket)
 	if err != nil && (!write.mayBeRetry || !errors.Is(err, object.ErrNoSuchBucket)) {
@@ -106,6 +106,9 @@ func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operatio
 		write.isBucketAbsent = true
 	} else if write.request.Bucket = bucket.ID; write.mayBeRetry {
 		write.deletedBuckets = bucket.Predecessors
+	}
+	if write.mayBeRetry && g.mayHoldFormat1Outcome(current, bucket, write.Stamp) {
+		g.includeFormat1(write, input, scope)
 	}
 	if err := g.admitWrite(write, input.IsAdmitted, bodyBytes); err != nil {
 		return nil, err
@@ -173,7 +176,7 @@ func (g *Gateway) commitPointer(write *pendingWrite) (metadatarpc.Outcome, error
 
 // sendWrite returns the outcome that a deleted bucket of the same name holds for write (R15), or else the reply of its key's owner.
 func (g *Gateway) sendWrite(write *pendingWrite) (reply *metadatarpc.Reply, err error) {
-	if write.mayBeRetry && write.format1 != (fingerprintPair{}) {
+	if write.format1 != (fingerprintPair{}) {
 		if reply, err := g.findFormat1Outcome(write); reply != nil || err != nil {
 			return reply, err
 		}
@@ -195,22 +198,6 @@ func (g *Gateway) sendWrite(write *pendingWrite) (reply *metadatarpc.Reply, err 
 			return nil, err
 		}
 	}
-}
-
-// findFormat1Outcome returns nil unless the request has an outcome that matches write.format1 or its current fingerprint.
-// No owner records a format-1 fingerprint any more, so that answer stays true for those.
-func (g *Gateway) findFormat1Outcome(write *pendingWrite) (*metadatarpc.Reply, error) {
-	query := *write
-	query.Details = new(*query.ensureDetails())
-	query.Format3Fingerprint, query.Details.UndatedFingerprint, query.format1 = write.format1.dated, write.format1.undated, fingerprintPair{}
-	outcome, err := g.replayOutcome(&query, nil)
-	switch {
-	case outcome.Status == metadatarpc.StatusUndecided || outcome.Status == metadatarpc.StatusRequestMismatch:
-		return nil, nil
-	case outcome.Status == 0:
-		return nil, err
-	}
-	return &metadatarpc.Reply{Outcome: outcome}, nil
 }
 
 // sendToBucket is one attempt of sendWrite, in the bucket that write is bound to.

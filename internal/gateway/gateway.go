@@ -32,13 +32,15 @@ type Options struct {
 	MaxReplaceBytes int64
 	// ListSkipLimit is the number of deleted or expired keys that the first round of a listing passes.
 	ListSkipLimit int
+	// RetryWindow is that of the owners.
+	RetryWindow time.Duration
 }
 
 // GetDefaultOptions returns the production options.
 func GetDefaultOptions() Options {
 	return Options{
 		RefusalInterval: 500 * time.Microsecond, MaxRefusalDelay: 100 * time.Millisecond, MaxReplaceBytes: 64 << 20,
-		ListSkipLimit: metadataclient.DefaultSkipLimit,
+		ListSkipLimit: metadataclient.DefaultSkipLimit, RetryWindow: time.Hour,
 	}
 }
 

@@ -47,7 +47,7 @@ func appendStrings(encoded []byte, values ...string) []byte {
 }
 
 // setFingerprint gives write a fingerprint of all of its parameters (R15). format3 is the one that formats 1 to 3
-// stored, which an outcome from before an upgrade has, and extension encodes the parameters that it omits.
+// stored, which an outcome from before an upgrade has. The current one is a hash of it and of extension, which encodes the parameters that it omits.
 func (write *pendingWrite) setFingerprint(format3 uint64, extension []byte) {
 	write.Format3Fingerprint = format3
 	write.Object.Creator.Fingerprint = xxh3.Hash(append(binary.LittleEndian.AppendUint64(make([]byte, 0, 64), format3), extension...))
@@ -57,36 +57,20 @@ func (write *pendingWrite) setFingerprint(format3 uint64, extension []byte) {
 func (write *pendingWrite) setPutFingerprint(input *object.PutInput) {
 	extension := appendStrings(binary.AppendUvarint(make([]byte, 0, 32), input.Body.GetFingerprint()), write.Object.Attributes.Checksum.Algorithm)
 	write.setFingerprint(computeBodyFingerprint(&input.Write, input.Headers, write.Object.ETag, object.PartName{}), extension)
-	if sent, isNormalized := restoreSentConditions(&input.Write); isNormalized {
-		write.format1.dated = computeBodyFingerprint(&sent, input.Headers, write.Object.ETag, object.PartName{})
+	if sent := write.findFormat1Input(&input.Write); sent != nil {
+		write.format1.dated = computeBodyFingerprint(sent, input.Headers, write.Object.ETag, object.PartName{})
 	}
 }
 
 // fingerprintPair holds a request's fingerprint, and for a copy with If-Modified-Since also the one without that date.
 type fingerprintPair struct{ dated, undated uint64 }
 
-// restoreSentConditions returns input as format 1 fingerprinted it, and whether that differs from input.
-func restoreSentConditions(input *object.Write) (sent object.Write, isNormalized bool) {
-	sent = *input
-	sent.Conditions = cmp.Or(input.SentConditions, input.Conditions)
-	return sent, sent.Conditions != input.Conditions
-}
-
 // setCopyFingerprint does not depend on whether the source's date is still in the future. part is zero for a copy to an object.
 func (write *pendingWrite) setCopyFingerprint(input object.CopyInput, part object.PartName) {
 	current := computeCopyFingerprints(input, part)
 	write.Details.UndatedFingerprint = current.undated
 	write.setFingerprint(current.dated, nil)
-
-	source := &input.Source
-	input.Write, _ = restoreSentConditions(&input.Write)
-	source.Key = cmp.Or(source.Format1Key, source.Key)
-	if sent := source.SentConditions; sent != (object.Conditions{}) {
-		source.Conditions.IfMatch, source.Conditions.IfNoneMatch = sent.IfMatch, sent.IfNoneMatch
-	}
-	if format1 := computeCopyFingerprints(input, part); format1 != current {
-		write.format1 = format1
-	}
+	write.setFormat1Copy(input, part, current)
 }
 
 func computeCopyFingerprints(input object.CopyInput, part object.PartName) (pair fingerprintPair) {

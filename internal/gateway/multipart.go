@@ -75,8 +75,8 @@ func (g *Gateway) CompleteUpload(input *object.CompleteInput) (object.WriteResul
 	write.Details.Parts, write.Details.HasClientID, write.startProgress = input.Parts, write.mayBeRetry, input.StartProgress
 	write.Object.Size, write.Object.Attributes.Checksum = input.ExpectedSize, input.ExpectedChecksum
 	write.setFingerprint(computeFingerprint(&input.Write, nil, encodeCompletionContent(input)), encodeExpectations(input))
-	if sent, isNormalized := restoreSentConditions(&input.Write); isNormalized {
-		write.format1.dated = computeFingerprint(&sent, nil, encodeCompletionContent(input))
+	if sent := write.findFormat1Input(&input.Write); sent != nil {
+		write.format1.dated = computeFingerprint(sent, nil, encodeCompletionContent(input))
 	}
 	outcome, err := g.commitWrite(write)
 	return outcome.Result, err

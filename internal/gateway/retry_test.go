@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/gateway"
 	metadataclient "tenure/internal/metadata/client"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
@@ -30,6 +31,7 @@ var format1Requests = map[string]struct {
 
 // sendFormat1Request sends write to the owner of "key" as the request format1Requests[operation].
 func (f *fixture) sendFormat1Request(operation string, write metadatarpc.Write) {
+	f.publishMap(func(next *clustermap.Map) { next.Buckets[0].ETagHistoryStart = max(next.ClusterTime, 1) }) // The upgrade is now.
 	request := format1Requests[operation]
 	_, err := hex.Decode(write.Object.Creator.ID[:], []byte(request.id))
 	require.NoError(f.t, err)
@@ -67,6 +69,20 @@ func TestFormat1OutcomesAreReplayed(t *testing.T) {
 			require.ErrorIs(t, retry.send(), object.ErrTooLarge, retry.operation)
 		}
 		require.ErrorIs(t, getError(f.UploadPart(newPart("key", "A", "id", "upload", 3))), object.ErrNoSuchUpload, "another part is another request")
+	})
+}
+
+func TestFormat1OutcomeIsFoundThroughoutTheRetryWindow(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		details := &metadatarpc.WriteDetails{Status: metadatarpc.StatusTooLarge}
+		f.sendFormat1Request("abort-upload", metadatarpc.Write{Operation: metadatarpc.OperationRecordStatus, Details: details})
+		retry := func() error { return f.AbortUpload(newWrite("key", "id", unconditional), "upload") }
+		f.advanceTime(gateway.GetDefaultOptions().RetryWindow)
+		require.ErrorIs(t, retry(), object.ErrTooLarge)
+		f.publishMap(func(next *clustermap.Map) { next.Buckets[0].ETagHistoryStart = 0 })
+		require.ErrorIs(t, retry(), object.ErrTooLarge, "the controller has not yet dated the upgrade")
+		f.publishMap(func(next *clustermap.Map) { next.Buckets[0].ETagHistoryStart = clustermap.CompleteETagHistory })
+		require.ErrorIs(t, retry(), object.ErrNoSuchUpload, "a bucket of a later format is not searched")
 	})
 }
 

@@ -175,12 +175,12 @@ func (g *Gateway) deleteKey(input *object.Write, entry *object.BatchEntry) error
 		return err
 	}
 	defer write.permit.Release()
-	if entry != nil && write.mayBeRetry {
+	if entry != nil && write.mayBeRetry { // Formats 1 to 3 used the ID of a single deletion. The map does not date the upgrade from format 3.
 		write.ensureDetails().Format1RequestID = g.deriveRequestID(input, requestScope{operation: object.NameDelete})
 	}
 	write.setFingerprint(computeFingerprint(input, nil, nil), extension)
-	if sent, isNormalized := restoreSentConditions(input); isNormalized {
-		write.format1.dated = computeFingerprint(&sent, nil, nil)
+	if sent := write.findFormat1Input(input); sent != nil {
+		write.format1.dated = computeFingerprint(sent, nil, nil)
 	}
 	_, err = g.commitWrite(write)
 	return err

@@ -21,6 +21,8 @@ func init() {
 		newMutant(30, "a permission on one key holds for the next", requestFile, " && decided.name == name", "").
 			setTest("internal/gateway/api", "TestEveryOperationAuthorizesItself"),
 		newMutant(15, "a denied retry does not get its outcome", requestFile, `if r.ID == "" ||`, "if true ||").setTest(simulationPackage, grantTest),
+		newMutant(15, "outcomes of format 1 are ignored within their retry window", "gateway/format1.go", "g.options.RetryWindow+current.RequestAgeLimit", "0").
+			setTest(gatewayPackage, "TestFormat1OutcomeIsFoundThroughoutTheRetryWindow"),
 		newMutant(16, "a write carries no stamp of its arrival", requestFile, " ArrivedAt: max(r.ArrivedAt, 1),", "").
 			setTest(simulationPackage, "TestAttemptInAPausedGatewayIsNotAppliedAgain"),
 	)

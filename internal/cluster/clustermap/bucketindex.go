@@ -3,7 +3,9 @@ package clustermap
 import "sync/atomic"
 
 // BucketIndex finds buckets by name in constant time, for a process that does so in each request. Any goroutine may use it. Its zero value is ready.
-type BucketIndex struct{ latest atomic.Pointer[indexedBuckets] }
+type BucketIndex struct {
+	latest atomic.Pointer[indexedBuckets]
+}
 
 // indexedBuckets is immutable. It holds for every map that shares buckets, which a delta without a change of a bucket does.
 type indexedBuckets struct {

@@ -90,7 +90,7 @@ func (o *Options) SetLeaseDuration(duration time.Duration) {
 
 // SetRetryWindow sets how long the outcomes of object and bucket operations are kept (P4).
 func (o *Options) SetRetryWindow(window time.Duration) {
-	o.Metadata.RetryWindow = window
+	o.Metadata.RetryWindow, o.Gateway.RetryWindow = window, window
 	o.Controller.OutcomeRetention = window
 }
 
