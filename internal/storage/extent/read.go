@@ -166,6 +166,7 @@ func (r *streamReader) requestSegments() error {
 		}
 		next := pendingSegment{segment: getSegment(r.pieces[0], r.offset, r.unrequestedBytes, chunkRecordCount)}
 		switch capacity := int64(buffer.GetCapacity(int(next.getRequest().RecordCount) * record.Size)); {
+		case len(r.pending) == 0 && next.getRequest().RecordCount <= minSegmentRecordCount: // It would be read without budget too.
 		case c.memory.readAhead.acquireMemory(getAccessKey(r.limiter), capacity, 0):
 			next.memoryBytes = capacity
 		case len(r.pending) > 0:
