@@ -41,5 +41,5 @@ Three sets for each server instead of two moved about as much.
 ## Cost
 
 Single additions leave more sets than before, so two failed servers more often share a slot, and they do not return to disjoint sets at a multiple of three.
-A client remembers every set that it has seen: 612 instead of 204 after 87 single additions. A plan takes up to 31 ms instead of 3 ms with 90 servers, on an event loop, once for each change.
+A client remembers every set that it has seen: 612 instead of 204 after 87 single additions. A plan takes up to 31 ms instead of 3 ms with 90 servers, once for each change. Its callers are goroutines, so it stalls no event loop.
 An outage of over `repair_delay` moves a server's slots twice.

@@ -9,7 +9,9 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
+	"tenure/internal/cluster/rollback"
 	"tenure/internal/cluster/witness"
 )
 
@@ -83,6 +85,32 @@ func (c *testCluster) switchAllSlots(layout *backendrpc.Layout, source, target b
 		_, err := backendrpc.OfferLayout.Call(c.clientProcess.GetEndpoint(), node.GetPeer(), time.Second, next)
 		require.NoError(c.t, err)
 	}
+}
+
+// The Client has read the snapshots before their last slot began to switch, and gets the witnesses' records afterwards.
+func TestSourceOfASwitchIsComparedWithTheWitnesses(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		layout, source := c.waitForPlacement(time.Minute), backendrpc.ReplicaSet{3, 4, 5}
+		snapshots := c.cloneDisks(source[:]...)
+		c.putKeyInManySlots()
+		observations := c.client.ListObservations()
+		c.listWitnessed = func(backend.Backend, []string) ([]backendrpc.Observation, error) {
+			return slices.Clone(observations), nil
+		}
+		c.restartAllWithDisks(snapshots)
+		c.waitForCatchUp(5 * time.Second)
+		c.client, _ = c.startClient("successor", client.GetDefaultOptions())
+		require.NoError(t, c.client.ReadEveryReplicaSet())
+		c.switchAllSlots(layout, source, backendrpc.ReplicaSet{0, 1, 2})
+		c.Sleep(200 * time.Millisecond)
+		switching := c.getStatus(0).Layout
+		require.False(t, slices.ContainsFunc(switching.Slots[:], func(slot backendrpc.Slot) bool { return slot.Replicas == source }))
+		c.client.GetDirectory().AdoptConfirmedLayout(switching)
+		replicas, err := c.client.ReadReplicaStates()
+		require.NoError(t, err)
+		require.NotNil(t, rollback.FindLackingReplica(replicas, observations))
+	})
 }
 
 func TestRecoveryIncludesASourceThatServesNoSlot(t *testing.T) {

@@ -43,6 +43,10 @@ func init() {
 	const evidence = "backend/replication/layoutevidence.go"
 	register("TestAbandonedServersPassOnNoLayoutDuringAStart", newMutant(32, "servers that joined later confirm their own layout", evidence, "if r.members[0] <=", "if true || r.members[0] <="))
 	register("TestRestoredDiskAwaitsItsLatePeerBesideOneThatTheRestoreMissed", newMutant(32, "a disk gives up slots without a peer's evidence", evidence, "return !needsEvidence", "return true"))
+	register("TestNoNodeStartsOnReplacementsBesideAMetadataServerOnTheSnapshots", newMutant(32, "a member of another history confirms a start", verdict,
+		"published.Contradicts(record.MemberPosition)", "false"))
+	register("TestSourceOfASwitchIsComparedWithTheWitnesses", newMutant(32, "a check omits the source of a switch", history,
+		"slot.GetEpoch(set) != 0", "set == slot.Replicas"))
 	const staleLayout = "backend/replication/stalelayout.go"
 	register("TestNewClientIgnoresTheLayoutOnSnapshotsOfDrainedServers", newMutant(32, "a replica set serves slots that a confirmed layout has moved", staleLayout,
 		"refused.Slots[slotIndex].Epoch > current.Slots[slotIndex].Epoch", "false"))

@@ -27,6 +27,8 @@ const (
 	KindRolledBack Kind = "rolled back"
 	// KindForeignDisks means that most storage disks are of another creation or history.
 	KindForeignDisks Kind = "foreign disks"
+	// KindForeignMember means that a running metadata server has a map of another history.
+	KindForeignMember Kind = "foreign member"
 )
 
 // Verdict is the result of CheckHistory.
@@ -49,6 +51,9 @@ func CheckHistory(local *Local, evidence *Evidence) Verdict {
 	}
 	if err := checkObservations(local.Replicas, records); err != nil {
 		return Verdict{KindRolledBack, err}
+	}
+	if err := checkMemberHistories(local.Map, records); err != nil {
+		return Verdict{KindForeignMember, err}
 	}
 	verifiers := slices.DeleteFunc(records, func(record Record) bool { return record.Source != SourceVerifier })
 	if local.NeedsMetadataServer && len(verifiers) == 0 {
@@ -119,6 +124,17 @@ func checkObservations(replicas []backendclient.ReplicaState, records []Record) 
 		if replica := FindLackingReplica(replicas, record.Observations); replica != nil {
 			return fmt.Errorf("backend server %s: %w. %s has recorded those writes; if it has missed a restore, stop it instead",
 				replica.ServerName, backendclient.ErrRolledBack, record.NodeName)
+		}
+	}
+	return nil
+}
+
+// checkMemberHistories fails if a metadata server has continued from other backend disks. If those are of other replica sets, no observation exposes that.
+func checkMemberHistories(published *clustermap.Map, records []Record) error {
+	for _, record := range records {
+		if published.Contradicts(record.MemberPosition) {
+			return fmt.Errorf("%s runs on map version %d of another history, so some backend servers were rolled back and others were not; "+
+				"stop the backend servers of the abandoned history, and restart the nodes that have used them", record.NodeName, record.MemberPosition.Version)
 		}
 	}
 	return nil

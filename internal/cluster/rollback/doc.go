@@ -4,7 +4,8 @@
 // and CheckHistory returns the Verdict. spec/rollback.pml models that decision. There are two kinds of evidence:
 //
 //   - A position names a map. Running metadata servers have one in memory, and storage disks record one about every 10 s.
-//     The backend must have a proposal of at least that version. Only a starting metadata server compares positions.
+//     The backend must have a proposal of at least that version. Only a starting metadata server compares versions.
+//     No node uses a map that contradicts that of a running metadata server.
 //   - An observation names two boots of a replica set, and their commit counts at a quorum. Running metadata servers
 //     have them in memory, and the witnesses on disk. Each boot that the node uses must have them in its lineage.
 //

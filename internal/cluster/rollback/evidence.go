@@ -53,7 +53,9 @@ type Record struct {
 	CreationID clustermap.CreationID
 	// Position is that of a storage server's map when it saved Observations, and DiskPosition the one in its disk's identity.
 	Position, DiskPosition clustermap.Position
-	Observations           []backendrpc.Observation
+	// MemberPosition is that of a running metadata server's map.
+	MemberPosition clustermap.Position
+	Observations   []backendrpc.Observation
 }
 
 // isCompatibleWith reports whether the record may be of the history of current.

@@ -36,6 +36,8 @@ type Record struct {
 	Observations []backendrpc.Observation
 	// DiskPosition is set in a storage server's reply. It is the position by which a controller refuses the disk, and may be of another term than Position.
 	DiskPosition clustermap.Position
+	// MemberPosition is set in a metadata server's reply, and is that of its map.
+	MemberPosition clustermap.Position
 }
 
 // Announcement carries an address of a storage server that the map lacks.

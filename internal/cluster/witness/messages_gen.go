@@ -307,9 +307,9 @@ func (z *ExchangeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "CreationID"
-	o = append(o, 0x84, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
+	o = append(o, 0x85, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.CreationID))
 	// string "Position"
 	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
@@ -333,6 +333,13 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.DiskPosition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "DiskPosition")
+		return
+	}
+	// string "MemberPosition"
+	o = append(o, 0xae, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.MemberPosition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MemberPosition")
 		return
 	}
 	return
@@ -401,6 +408,12 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DiskPosition")
 				return
 			}
+		case "MemberPosition":
+			bts, err = z.MemberPosition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MemberPosition")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -419,6 +432,6 @@ func (z *Record) Msgsize() (s int) {
 	for za0001 := range z.Observations {
 		s += z.Observations[za0001].Msgsize()
 	}
-	s += 13 + z.DiskPosition.Msgsize()
+	s += 13 + z.DiskPosition.Msgsize() + 15 + z.MemberPosition.Msgsize()
 	return
 }

@@ -118,7 +118,7 @@ func StartPublisher(ctx context.Context, dependencies PublisherDependencies) *Pu
 	p.relaying = p.Endpoint.WithRelays(clustermap.ListRelays(p.Watcher))
 	getRecord.Handle(p.Endpoint, func(*rpc.Empty) (*Record, error) {
 		if current := p.Watcher.GetMap(); current != nil {
-			return &Record{CreationID: current.CreationID, Observations: p.Client.ListObservations()}, nil
+			return &Record{CreationID: current.CreationID, MemberPosition: current.GetPosition(), Observations: p.Client.ListObservations()}, nil
 		}
 		return &Record{}, nil
 	})

@@ -97,7 +97,7 @@ func addRecords(evidence *rollback.Evidence, source rollback.Source, peers []rpc
 		if record != nil {
 			evidence.Records = append(evidence.Records, rollback.Record{
 				NodeName: peers[index].Name, Source: source, CreationID: record.CreationID,
-				Position: record.Position, DiskPosition: record.DiskPosition, Observations: record.Observations,
+				Position: record.Position, DiskPosition: record.DiskPosition, MemberPosition: record.MemberPosition, Observations: record.Observations,
 			})
 		}
 	}
