@@ -3,10 +3,12 @@ package identity
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +31,8 @@ type historyFixture struct {
 	random       *rand.Rand
 	backupPaths  map[string]string
 	backedUpKeys []string
+	// backupClusterID differs from the configuration's after a recovery or a restore.
+	backupClusterID string
 }
 
 func (f *historyFixture) drawProcess(role config.Role) *localcluster.Process {
@@ -51,7 +55,7 @@ func (f *historyFixture) superviseUntilHealthy() {
 
 func (f *historyFixture) takeBackup() {
 	f.KillAll()
-	f.backedUpKeys = slices.Clone(f.keys)
+	f.backedUpKeys, f.backupClusterID = slices.Clone(f.keys), f.Config.Cluster.ID
 	for _, process := range slices.Concat(f.GetProcesses(config.RoleBackend), f.GetProcesses(config.RoleStorage)) {
 		f.backupPaths[process.Name] = f.copyDirectory(process.DataDirectory)
 	}
@@ -74,6 +78,10 @@ func (f *historyFixture) mountBackup(roles ...config.Role) (undo func()) {
 	return undo
 }
 
+func (f *historyFixture) hasBackupOfOtherCluster() bool {
+	return f.backupClusterID != f.Config.Cluster.ID
+}
+
 func (f *historyFixture) replaceAndDrainServers() {
 	require.NoError(f.t, f.drawProcess(config.RoleStorage).Wipe())
 	f.superviseUntilHealthy()
@@ -92,7 +100,11 @@ func (f *historyFixture) undoBackendRollback() {
 func (f *historyFixture) undoStorageRollback() {
 	undo := f.mountBackup(config.RoleStorage)
 	f.startStopped()
-	f.waitForProblem(admin.KindNameRefused, "")
+	if f.hasBackupOfOtherCluster() {
+		f.waitForExit(f.GetProcesses(config.RoleStorage)[0], "has missed a 'tenure restore'")
+	} else {
+		f.waitForProblem(admin.KindNameRefused, "")
+	}
 	f.requireNoWrongAnswer()
 	undo()
 }
@@ -104,14 +116,17 @@ func (f *historyFixture) restoreBackup() {
 	}
 	f.mountBackup(config.RoleBackend, config.RoleStorage)
 	f.keys = slices.Clone(f.backedUpKeys)
+	if f.hasBackupOfOtherCluster() {
+		f.KillAll()
+		f.requireCommand("restore", "--unverified", strings.Join(slices.Sorted(maps.Keys(f.backupPaths)), ","))
+		f.reloadClusterID()
+	}
 }
 
 func (f *historyFixture) acceptBackendRollback() {
 	f.mountBackup(config.RoleBackend)
 	f.keys = slices.Clone(f.backedUpKeys)
 	f.recoverStopped()
-	f.superviseUntilHealthy()
-	f.takeBackup() // The earlier one has another cluster ID.
 }
 
 // After each step every object of the current history has two copies, and the keys of abandoned ones can be created again.

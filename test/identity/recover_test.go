@@ -184,3 +184,18 @@ func TestMergeAndExclusionRefillADiskBesideADeadServer(t *testing.T) {
 	f.requireCommand("exclude", servers[0].Name)
 	f.requireObjects()
 }
+
+func TestBackupFromBeforeARecoveryIsRestored(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1})
+	taken := f.takeMarkedBackup("first")
+	f.StartAll()
+	f.createObjects()
+	f.recoverAndStart()
+	f.createObjects()
+	f.restoreOnHosts(taken)
+	f.StartAll()
+	f.requireRestoredState()
+	f.requireTwoCopies()
+	require.Zero(t, f.readMap().LossAcceptedAt)
+}
