@@ -37,7 +37,7 @@ The model was written after the code that it describes, and found no mistake in 
 ## The simulation
 
 It now calls `role.WaitForCurrentBackend`, also on the hostile backend, where only positions are compared. The gateway's check and the loop that leaves an abandoned history moved from `node` into `role`, so it runs those too.
-It still starts backend servers without the check of a move's source, which the tests of `internal/backend` cover.
+Its backend servers run the check of a move's source.
 
 ## A returning witness
 
@@ -46,5 +46,6 @@ A witness that starts reads every replica set, and compares the lineages with th
 | Option | Verdict |
 |---|---|
 | Stop the cluster | It has acknowledged writes on the snapshots since, so no choice of disks has everything. An outage would repair nothing |
-| Keep the report on disk | It would need a command of its own to clear it. The log line and the alert outlast the process |
-| **Report until the process restarts** | Chosen. A crash between the first new record and the comparison, which both follow the first map, loses the report |
+| Report until the process restarts | Built first. Any restart ended the only notice of a loss, and a crash between the first new record and the comparison prevented it (bug 641) |
+| Save no new record before the comparison | A witness would record nothing while any replica set is down |
+| **Carry the uncompared observations, and then the report, in each record** | Chosen. It needs no further file or sync. `tenure witness acknowledge` ends it |

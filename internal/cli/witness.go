@@ -8,7 +8,33 @@ import (
 )
 
 func newWitnessCommand() *cobra.Command {
-	return newCommandGroup("witness", "Manage the storage servers that confirm the backend disks", newWaiveCommand())
+	return newCommandGroup("witness", "Manage the storage servers that confirm the backend disks", newWaiveCommand(), newAcknowledgeCommand())
+}
+
+func newAcknowledgeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "acknowledge NODE",
+		Short: "End a storage server's report of lost writes",
+		Long: `End a storage server's report of lost writes.
+
+A witness that returns after the cluster has continued on rolled-back backend
+disks reports 'writes_lost', also after a restart. Run this command once you have
+repeated the lost writes and deletes. It restores nothing.`,
+		Args: requireArguments(1),
+	}
+	confirm := addConfirmationFlag(command)
+	command.Flags().Lookup("yes").Usage = "end the report without asking"
+	return bindAdminAction(command, func(c adminContext) error {
+		name := c.arguments[0]
+		if err := confirm(c, name+" will discard its record of the lost writes."); err != nil {
+			return err
+		}
+		if err := c.AcknowledgeLostWrites(name); err != nil {
+			return err
+		}
+		c.printf("%s reports no lost writes.\n", name)
+		return nil
+	})
 }
 
 func newWaiveCommand() *cobra.Command {

@@ -158,7 +158,7 @@ func (s *storageService) collectMetrics(sample *telemetry.Sample) {
 	sample.AddGauge("storage_catching_up_volumes", "Volumes that are being compared with their other copy.", float64(server.CatchingUpVolumes))
 	sample.AddGauge("storage_damaged_volumes", "Volumes with records that await repair.", float64(server.DamagedVolumes))
 	sample.AddFlag("storage_disk_failed", "1 while the disk fails its probes or writes.", server.DiskFailed)
-	sample.AddFlag("storage_witnessed_writes_lost", "1 while the backend lacks writes that this witness recorded before it started.", s.LossCheck.GetLoss() != nil)
+	sample.AddFlag("storage_witnessed_writes_lost", "1 until an operator acknowledges lost writes that this witness has recorded.", s.Witness.GetLoss() != nil)
 	sample.AddGauge("storage_scrub_age_seconds", "Longest time for which a volume has not been verified.", server.ScrubAge.Seconds())
 	sample.AddCounter("storage_appends_total", "Appended batches.", float64(server.AppendCount))
 	sample.AddCounter("storage_appended_bytes_total", "Appended bytes.", float64(server.AppendBytes))

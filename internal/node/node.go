@@ -168,7 +168,7 @@ func (p *process) handleProbes(running service) {
 			report.Traffic = gateway.traffic.getWindow()
 		} else if storage, ok := getStartedService(running).(*storageService); ok {
 			report.LostRecordCount = storage.Server.GetStatistics().LostRecordCount
-			if loss := storage.LossCheck.GetLoss(); loss != nil {
+			if loss := storage.Witness.GetLoss(); loss != nil {
 				report.LostWritesReason = loss.Error()
 			}
 		}

@@ -46,11 +46,15 @@ func (c *cluster) startReplica(ctx context.Context, n *node, environment role.En
 			c.Schedule(supervisorDelay, func() { c.startNode(n) })
 		}
 	}
+	listWitnessed, err := c.newWitnessReader(n, environment)
+	if err != nil {
+		return err
+	}
 	options := replication.GetDefaultOptions()
 	options.RepairDelay = c.scenario.Options.Controller.RepairDelay
 	n.replica, err = replication.Start(ctx, replication.Dependencies{
 		Endpoint: environment.Endpoint, Topology: c.topology, Name: n.name, Store: n.replicaDisk.Open(process, diskLatency), Logger: environment.Logger, Exit: exit,
-		Recovery: n.pendingRecovery,
+		Recovery: n.pendingRecovery, ListWitnessed: listWitnessed,
 	}, options)
 	if errors.Is(err, localstore.ErrInjected) {
 		exit(err)

@@ -112,8 +112,8 @@ func (c *cluster) checkSyncedCopies(key string, version *object.Object) {
 				copyCount++
 			}
 		}
-		if copyCount < len(volume.Replicas) {
-			c.Fail(fmt.Errorf("P1: key=%q has %d synced copies of %v, expected %d", key, copyCount, address, len(volume.Replicas)))
+		if expectedCount := max(clustermap.MinReplicaCount, len(volume.Replicas)); copyCount < expectedCount {
+			c.Fail(fmt.Errorf("P1: key=%q has %d synced copies of %v, expected %d", key, copyCount, address, expectedCount))
 		}
 	}
 }

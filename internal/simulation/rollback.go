@@ -40,6 +40,15 @@ func (c *cluster) connectWitnesses(n *node, environment *role.Environment) {
 	}
 }
 
+// newWitnessReader returns the ListWitnessed of the backend server n. Each call takes the present addresses, like waitForCurrentBackend.
+func (c *cluster) newWitnessReader(n *node, environment role.Environment) (read func(backend.Backend, []string) ([]backendrpc.Observation, error), err error) {
+	environment.BackendClient, err = backendclient.New(environment.Endpoint, c.topology, backendclient.GetDefaultOptions())
+	return func(switching backend.Backend, waivedNames []string) ([]backendrpc.Observation, error) {
+		environment.MetadataServers, environment.StorageServers = c.listOtherPeers(n, roleMetadata), c.listOtherPeers(n, roleStorage)
+		return role.NewHistoryCheck(environment, c.scenario.Options).ListObservations(switching, waivedNames)
+	}, err
+}
+
 // listOtherPeers returns what the configuration file of n has now.
 func (c *cluster) listOtherPeers(n *node, listedRole roleName) (peers []rpc.Peer) {
 	for _, other := range c.nodes {
@@ -62,8 +71,8 @@ func (c *cluster) waitForCurrentBackend(ctx context.Context, n *node, environmen
 // checkNoLossIsReported fails if a witness takes the backend for rolled back.
 func (c *cluster) checkNoLossIsReported() error {
 	for _, n := range c.listNodes(roleStorage) {
-		if n.storage != nil && n.isRunning() && n.storage.LossCheck.GetLoss() != nil {
-			return fmt.Errorf("%s reports lost writes: %w", n.name, n.storage.LossCheck.GetLoss())
+		if n.storage != nil && n.isRunning() && n.storage.Witness.GetLoss() != nil {
+			return fmt.Errorf("%s reports lost writes: %w", n.name, n.storage.Witness.GetLoss())
 		}
 	}
 	return nil

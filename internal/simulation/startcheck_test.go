@@ -73,7 +73,7 @@ func TestWitnessReportsTheWritesThatAWrongWaiverHasLost(t *testing.T) {
 		require.NoError(t, c.checkNoLossIsReported())
 		c.startNodesExcept()
 		for _, n := range witnesses {
-			require.ErrorContains(t, n.storage.LossCheck.GetLoss(), "the backend disks were rolled back while it was down")
+			require.ErrorContains(t, n.storage.Witness.GetLoss(), "the backend disks were rolled back while it was down")
 		}
 	})
 }

@@ -130,6 +130,15 @@ func TestOnlyWitnessOfAWriteReportsItsLossWhenItReturns(t *testing.T) {
 	f.waitUntilReady(f.GetProcesses(config.RoleMetadata)[0])
 	require.Nil(t, f.GetAdminClient().ReadStatus().FindProblem(admin.KindWritesLost))
 	f.requireLostWritesReport(servers[1])
+	servers[1].Kill()
+	f.requireLostWritesReport(servers[1])
+	f.requireRefusedCommand("pass --yes", "witness", "acknowledge", servers[1].Name)
+	// The cluster refuses the disk if that has recorded a map of the lost history.
+	if _, err := f.RunCommand("witness", "acknowledge", "--yes", servers[1].Name); err != nil {
+		require.ErrorContains(t, err, "start the server on an empty data_dir")
+		return
+	}
+	require.Nil(t, f.GetAdminClient().ReadStatus().FindProblem(admin.KindWritesLost))
 }
 
 // The drain would end the replica set that the witnesses' records name.

@@ -47,6 +47,9 @@ func init() {
 		"published.Contradicts(record.MemberPosition)", "false"))
 	register("TestSourceOfASwitchIsComparedWithTheWitnesses", newMutant(32, "a check omits the source of a switch", history,
 		"slot.GetEpoch(set) != 0", "set == slot.Replicas"))
+	const lossTest = "TestReportOfLostWritesLastsUntilItIsAcknowledged"
+	register(lossTest, newMutant(32, "an exchange discards the lost writes", "cluster/witness/server.go", "(current, *s.loss.Load())", "(current, LossState{})"))
+	register(lossTest, newMutant(32, "a restart ends the report of lost writes", "cluster/witness/returning.go", `loaded.Loss.Reason != ""`, "false"))
 	const staleLayout = "backend/replication/stalelayout.go"
 	register("TestNewClientIgnoresTheLayoutOnSnapshotsOfDrainedServers", newMutant(32, "a replica set serves slots that a confirmed layout has moved", staleLayout,
 		"refused.Slots[slotIndex].Epoch > current.Slots[slotIndex].Epoch", "false"))

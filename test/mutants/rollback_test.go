@@ -11,7 +11,8 @@ func init() {
 			setTest("internal/cluster/rollback", "TestWaiverCountsOnlyForSilentWitnessesThatEveryBootNames"),
 		newMutant(32, "a start under a waiver checks only the replica set of the map", "cluster/witness/check.go", "verdict.Kind == rollback.KindWaived", "false").
 			setTest("internal/backend", "TestStartUnderAWaiverTakesNoLaterBootOfAnyReplicaSet"),
-		newMutant(32, "a witness reports a loss while the cluster still refuses the snapshots", "cluster/witness/returning.go", " && l.hasHistoryContinued(current)", "").
+		newMutant(32, "a witness reports a loss while the cluster still refuses the snapshots", "cluster/witness/returning.go",
+			"else if s.hasHistoryContinued(current) {", "else {").
 			setTest("internal/simulation", startTest),
 		newMutant(32, "a gateway takes its first map unchecked", "node/role/role.go", "options.Watcher.CheckFirstMap = New", "_ = New").
 			setTest("internal/simulation", startTest),

@@ -24,6 +24,8 @@ var (
 	exchange  = rpc.NewMethod[ExchangeRequest, ExchangeReply]("witness.exchange", rpc.LaneInteractive)
 	// announce goes from a storage server to a metadata server.
 	announce = rpc.NewMethod[Announcement, rpc.Empty]("witness.announce", rpc.LaneInteractive)
+	// acknowledgeLoss goes from an operator to a storage server.
+	acknowledgeLoss = rpc.NewMethod[rpc.Empty, rpc.Empty]("witness.acknowledge_loss", rpc.LaneInteractive)
 	// getConfirmedRecord returns the own observations of a metadata server, or none until most witnesses have recorded for it.
 	getConfirmedRecord = rpc.NewMethod[rpc.Empty, Record]("witness.get_confirmed_record", rpc.LaneInteractive)
 )
@@ -38,6 +40,15 @@ type Record struct {
 	DiskPosition clustermap.Position
 	// MemberPosition is set in a metadata server's reply, and is that of its map.
 	MemberPosition clustermap.Position
+	Loss           LossState
+}
+
+// LossState is what a witness keeps for its report of lost writes. At most one field is set.
+type LossState struct {
+	// Uncompared holds the observations of earlier processes that no comparison has found in the backend yet.
+	Uncompared []backendrpc.Observation
+	// Reason describes a loss that no operator has acknowledged.
+	Reason string
 }
 
 // Announcement carries an address of a storage server that the map lacks.

@@ -305,11 +305,100 @@ func (z *ExchangeRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *LossState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Uncompared"
+	o = append(o, 0x82, 0xaa, 0x55, 0x6e, 0x63, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Uncompared)))
+	for za0001 := range z.Uncompared {
+		o, err = z.Uncompared[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Uncompared", za0001)
+			return
+		}
+	}
+	// string "Reason"
+	o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
+	o = msgp.AppendString(o, z.Reason)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LossState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Uncompared":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Uncompared")
+				return
+			}
+			if zb0002 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Uncompared) >= int(zb0002) {
+				z.Uncompared = (z.Uncompared)[:zb0002]
+			} else {
+				z.Uncompared = make([]backendrpc.Observation, zb0002)
+			}
+			for za0001 := range z.Uncompared {
+				bts, err = z.Uncompared[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Uncompared", za0001)
+					return
+				}
+			}
+		case "Reason":
+			z.Reason, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reason")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LossState) Msgsize() (s int) {
+	s = 1 + 11 + msgp.ArrayHeaderSize
+	for za0001 := range z.Uncompared {
+		s += z.Uncompared[za0001].Msgsize()
+	}
+	s += 7 + msgp.StringPrefixSize + len(z.Reason)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "CreationID"
-	o = append(o, 0x85, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
+	o = append(o, 0x86, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.CreationID))
 	// string "Position"
 	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
@@ -342,6 +431,22 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "MemberPosition")
 		return
 	}
+	// string "Loss"
+	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x73)
+	// map header, size 2
+	// string "Uncompared"
+	o = append(o, 0x82, 0xaa, 0x55, 0x6e, 0x63, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Loss.Uncompared)))
+	for za0002 := range z.Loss.Uncompared {
+		o, err = z.Loss.Uncompared[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Loss", "Uncompared", za0002)
+			return
+		}
+	}
+	// string "Reason"
+	o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
+	o = msgp.AppendString(o, z.Loss.Reason)
 	return
 }
 
@@ -414,6 +519,58 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MemberPosition")
 				return
 			}
+		case "Loss":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Loss")
+				return
+			}
+			for zb0004 > 0 {
+				zb0004--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Loss")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Uncompared":
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Loss", "Uncompared")
+						return
+					}
+					if zb0005 > z2c18a699limitArrays {
+						err = msgp.ErrLimitExceeded
+						return
+					}
+					if cap(z.Loss.Uncompared) >= int(zb0005) {
+						z.Loss.Uncompared = (z.Loss.Uncompared)[:zb0005]
+					} else {
+						z.Loss.Uncompared = make([]backendrpc.Observation, zb0005)
+					}
+					for za0002 := range z.Loss.Uncompared {
+						bts, err = z.Loss.Uncompared[za0002].UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Loss", "Uncompared", za0002)
+							return
+						}
+					}
+				case "Reason":
+					z.Loss.Reason, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Loss", "Reason")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Loss")
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -432,6 +589,10 @@ func (z *Record) Msgsize() (s int) {
 	for za0001 := range z.Observations {
 		s += z.Observations[za0001].Msgsize()
 	}
-	s += 13 + z.DiskPosition.Msgsize() + 15 + z.MemberPosition.Msgsize()
+	s += 13 + z.DiskPosition.Msgsize() + 15 + z.MemberPosition.Msgsize() + 5 + 1 + 11 + msgp.ArrayHeaderSize
+	for za0002 := range z.Loss.Uncompared {
+		s += z.Loss.Uncompared[za0002].Msgsize()
+	}
+	s += 7 + msgp.StringPrefixSize + len(z.Loss.Reason)
 	return
 }

@@ -2,74 +2,118 @@ package witness
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"time"
 
 	backendclient "tenure/internal/backend/client"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/rollback"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
-// LossCheck reports a rollback that the cluster has missed while this witness was down (R32). It stops nothing:
-// the cluster has acknowledged writes on the rolled-back disks since, so no history has all writes.
-type LossCheck struct {
-	ServerDependencies
-	client *backendclient.Client
-	// saved is the record of the disk at the start of the process.
-	saved *Record
-	loss  atomic.Pointer[error]
-}
+// This file reports a rollback that the cluster has missed while this witness was down (R32). It stops nothing: the cluster
+// has acknowledged writes on the rolled-back disks since, so no history has all writes. Until an operator acknowledges
+// the loss, every record on the disk has its LossState.Reason, or the observations from which the next process derives that.
 
-// StartLossCheck compares saved, which Serve has returned, with the backend until that includes it or ctx is canceled.
-func StartLossCheck(ctx context.Context, dependencies ServerDependencies, client *backendclient.Client, saved *Record) *LossCheck {
-	l := &LossCheck{ServerDependencies: dependencies, client: client, saved: saved}
-	if len(saved.Observations) > 0 {
-		l.Endpoint.Runtime.Go(func() {
-			for ctx.Err() == nil {
-				if current := l.Watcher.WaitForVersion(1, exchangeInterval); current != nil && l.compareRecord(current) {
-					l.loss.Store(nil)
-					return
-				}
-				l.Endpoint.Runtime.Sleep(exchangeInterval)
-			}
-		})
+const acknowledgementTimeout = 5 * time.Second
+
+// newLossState does not merge the observations, since those of the later history could supersede the lost ones.
+func newLossState(loaded *Record) *LossState {
+	if loaded.Loss.Reason != "" {
+		return &loaded.Loss
 	}
-	return l
+	uncompared := slices.Clone(loaded.Loss.Uncompared)
+	for _, observation := range loaded.Observations {
+		if !slices.Contains(uncompared, observation) {
+			uncompared = append(uncompared, observation)
+		}
+	}
+	return &LossState{Uncompared: uncompared}
 }
 
-// GetLoss returns nil unless the running history lacks writes that this witness has recorded. l may be nil.
-func (l *LossCheck) GetLoss() error {
-	if l == nil || l.loss.Load() == nil {
+// StartLossCheck compares the observations of earlier processes with the backend of client, until it has a result or ctx is canceled.
+func (s *Server) StartLossCheck(ctx context.Context, client *backendclient.Client) {
+	s.Endpoint.Runtime.Go(func() {
+		for ; ctx.Err() == nil && len(s.loss.Load().Uncompared) > 0; s.Endpoint.Runtime.Sleep(exchangeInterval) {
+			if current := s.Watcher.WaitForVersion(1, exchangeInterval); current != nil {
+				s.compareObservations(current, client)
+			}
+		}
+	})
+}
+
+// GetLoss returns nil unless the running history lacks writes that this witness has recorded. s may be nil.
+func (s *Server) GetLoss() error {
+	if s == nil || s.loss.Load().Reason == "" {
 		return nil
 	}
-	return *l.loss.Load()
+	return errors.New(s.loss.Load().Reason)
 }
 
-// compareRecord returns true if the saved record shows no loss. Otherwise the operator may still mount the current backend disks.
-func (l *LossCheck) compareRecord(current *clustermap.Map) (isIncluded bool) {
-	if current.CreationID != l.saved.CreationID {
-		return true
+// compareObservations changes nothing while the backend does not answer, or the operator may still mount its current disks.
+func (s *Server) compareObservations(current *clustermap.Map, client *backendclient.Client) {
+	if current.CreationID != s.loaded.CreationID {
+		s.loss.Store(&LossState{})
+		return
 	}
-	if l.client.ReadEveryReplicaSet() != nil {
-		return false
+	if client.ReadEveryReplicaSet() != nil {
+		return
 	}
-	replicas, err := l.client.ReadReplicaStates()
+	replicas, err := client.ReadReplicaStates()
 	if err != nil {
-		return false
+		return
 	}
-	lacking := rollback.FindLackingReplica(replicas, l.saved.Observations)
-	if lacking != nil && l.loss.Load() == nil && l.hasHistoryContinued(current) {
-		loss := fmt.Errorf("it has recorded writes that the disk of %s lacks, so the backend disks were rolled back while it was down, "+
-			"and the cluster has continued on them", lacking.ServerName)
-		l.loss.Store(&loss)
-		l.Logger.Error("acknowledged writes may be lost", "reason", loss, "recorded_map_version", l.saved.Position.Version)
+	if lacking := rollback.FindLackingReplica(replicas, s.loss.Load().Uncompared); lacking == nil {
+		s.loss.Store(&LossState{})
+	} else if s.hasHistoryContinued(current) {
+		s.reportLoss(current, fmt.Sprintf("it has recorded writes that the disk of %s lacks, so the backend disks were rolled back while it was down, "+
+			"and the cluster has continued on them", lacking.ServerName))
 	}
-	return lacking == nil
 }
 
 // hasHistoryContinued reports whether a controller has run on the present backend disks. Until then the metadata servers refuse them, and nothing is lost.
-func (l *LossCheck) hasHistoryContinued(current *clustermap.Map) bool {
-	isRegistered := slices.ContainsFunc(current.StorageServers, func(listed clustermap.StorageServer) bool { return listed.BootID == l.BootID })
-	return isRegistered || current.Contradicts(l.saved.Position) || current.Contradicts(l.GetDiskPosition())
+func (s *Server) hasHistoryContinued(current *clustermap.Map) bool {
+	return s.isRegistered(current) || current.Contradicts(s.loaded.Position) || current.Contradicts(s.GetDiskPosition())
+}
+
+// reportLoss leaves a disk that waits for an operator unchanged.
+func (s *Server) reportLoss(current *clustermap.Map, reason string) {
+	s.Logger.Error("acknowledged writes may be lost", "reason", reason, "recorded_map_version", s.loaded.Position.Version)
+	s.lock.Acquire(1, sched.Forever)
+	defer s.lock.Release(1)
+	record := *s.saved.Load()
+	record.Loss = LossState{Reason: reason}
+	if s.loss.Store(&record.Loss); s.isRegistered(current) {
+		if err := s.saveRecordLocked(&record); err != nil {
+			s.Logger.Warn("cannot save the report of lost writes", "error", err)
+		}
+	}
+}
+
+// AcknowledgeLoss ends the report of the storage server peer. It is idempotent.
+func AcknowledgeLoss(endpoint rpc.Endpoint, peer rpc.Peer) error {
+	_, err := acknowledgeLoss.Call(endpoint, peer, acknowledgementTimeout, &rpc.Empty{})
+	return err
+}
+
+// handleAcknowledgement also discards the observations of earlier processes, from which the next one would derive the report again.
+func (s *Server) handleAcknowledgement(*rpc.Empty) (*rpc.Empty, error) {
+	s.lock.Acquire(1, sched.Forever)
+	defer s.lock.Release(1)
+	current := s.Watcher.GetMap()
+	if s.GetLoss() == nil {
+		return &rpc.Empty{}, nil
+	} else if !s.isRegistered(current) {
+		return nil, errors.New("the cluster has not admitted its data_dir, which stays unchanged; if 'tenure status' says that it is of another history, " +
+			"start the server on an empty data_dir, which also ends the report")
+	}
+	if err := s.saveReceivedLocked(current, LossState{}); err != nil {
+		return nil, err
+	}
+	s.loss.Store(&LossState{})
+	s.Logger.Warn("an operator has acknowledged the lost writes")
+	return &rpc.Empty{}, nil
 }

@@ -36,11 +36,14 @@ type ServerDependencies struct {
 	GetDiskPosition func() clustermap.Position
 }
 
-type server struct {
+// Server is the witness of one storage server.
+type Server struct {
 	ServerDependencies
 	// loaded is the value of saved until the first write.
 	loaded *Record
 	saved  atomic.Pointer[Record]
+	// loss is the Loss of the next write.
+	loss atomic.Pointer[LossState]
 	// lock is held during a write, and guards savedCount, the receivedCount that saved includes.
 	lock       *sched.Semaphore
 	savedCount uint64
@@ -52,9 +55,8 @@ type server struct {
 }
 
 // Serve makes a storage server a witness. It disregards a record that it cannot read, since the next exchange replaces that.
-// It returns the record of the disk, which must not be modified.
-func Serve(dependencies ServerDependencies) *Record {
-	s := &server{ServerDependencies: dependencies, lock: sched.NewSemaphore(dependencies.Endpoint.Runtime, 1)}
+func Serve(dependencies ServerDependencies) *Server {
+	s := &Server{ServerDependencies: dependencies, lock: sched.NewSemaphore(dependencies.Endpoint.Runtime, 1)}
 	saved, err := loadRecord(s.Store)
 	if err != nil {
 		s.Logger.Warn("cannot read the observations of the backend", "error", err)
@@ -62,13 +64,19 @@ func Serve(dependencies ServerDependencies) *Record {
 	}
 	s.loaded = saved
 	s.saved.Store(saved)
+	s.loss.Store(newLossState(saved))
 	getRecord.Handle(s.Endpoint, func(*rpc.Empty) (*Record, error) {
 		record := *s.saved.Load()
-		record.DiskPosition = s.GetDiskPosition()
+		record.DiskPosition, record.Loss = s.GetDiskPosition(), LossState{}
 		return &record, nil
 	})
 	exchange.Handle(s.Endpoint, s.handleExchange)
-	return saved
+	acknowledgeLoss.Handle(s.Endpoint, s.handleAcknowledgement)
+	return s
+}
+
+func (s *Server) isRegistered(current *clustermap.Map) bool {
+	return current != nil && slices.ContainsFunc(current.StorageServers, func(listed clustermap.StorageServer) bool { return listed.BootID == s.BootID })
 }
 
 func loadRecord(store Store) (*Record, error) {
@@ -85,13 +93,12 @@ func loadRecord(store Store) (*Record, error) {
 
 // handleExchange records only between a registered server and a member of its map. So a disk that waits for
 // an operator stays unchanged, and a process of another history leaves nothing that would veto this one.
-func (s *server) handleExchange(request *ExchangeRequest) (*ExchangeReply, error) {
+func (s *Server) handleExchange(request *ExchangeRequest) (*ExchangeReply, error) {
 	current := s.Watcher.GetMap()
 	if current != nil && current.Version < request.MapVersion && current.FindMember(request.Incarnation) == nil { // It has just joined.
 		current = s.Watcher.WaitForVersion(request.MapVersion, commitTimeout/2)
 	}
-	isRegistered := current != nil && slices.ContainsFunc(current.StorageServers, func(listed clustermap.StorageServer) bool { return listed.BootID == s.BootID })
-	reply := &ExchangeReply{BootID: s.BootID, IsRecorded: isRegistered && current.FindMember(request.Incarnation) != nil}
+	reply := &ExchangeReply{BootID: s.BootID, IsRecorded: s.isRegistered(current) && current.FindMember(request.Incarnation) != nil}
 	if reply.IsRecorded {
 		received := request.Observations
 		// The first request after a restart must not replace the saved record. A restore starts a new term, so one of the current term is not abandoned.
@@ -110,7 +117,7 @@ func (s *server) handleExchange(request *ExchangeRequest) (*ExchangeReply, error
 }
 
 // addObservations returns all that the server has received, and the number of calls that have added some.
-func (s *server) addObservations(received []backendrpc.Observation) (observations []backendrpc.Observation, receivedCount uint64) {
+func (s *Server) addObservations(received []backendrpc.Observation) (observations []backendrpc.Observation, receivedCount uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(received) > 0 {
@@ -120,7 +127,7 @@ func (s *server) addObservations(received []backendrpc.Observation) (observation
 }
 
 // saveObservations returns once the disk has the first requiredCount calls of addObservations. Concurrent callers share a write.
-func (s *server) saveObservations(current *clustermap.Map, requiredCount uint64) error {
+func (s *Server) saveObservations(current *clustermap.Map, requiredCount uint64) error {
 	if !s.lock.Acquire(1, callTimeout) {
 		return fmt.Errorf("%w: a write of the observations has taken more than %s", rpc.ErrOverloaded, callTimeout)
 	}
@@ -128,14 +135,26 @@ func (s *server) saveObservations(current *clustermap.Map, requiredCount uint64)
 	if s.savedCount >= requiredCount {
 		return nil
 	}
+	return s.saveReceivedLocked(current, *s.loss.Load())
+}
+
+// saveReceivedLocked replaces the saved observations by those that this process has received. It requires s.lock.
+func (s *Server) saveReceivedLocked(current *clustermap.Map, loss LossState) error {
 	observations, receivedCount := s.addObservations(nil)
-	record := &Record{CreationID: current.CreationID, Position: current.GetPosition(), Observations: observations}
+	err := s.saveRecordLocked(&Record{CreationID: current.CreationID, Position: current.GetPosition(), Observations: observations, Loss: loss})
+	if err == nil {
+		s.savedCount = receivedCount
+	}
+	return err
+}
+
+// saveRecordLocked requires s.lock.
+func (s *Server) saveRecordLocked(record *Record) error {
 	encoded, _ := record.MarshalMsg(nil) // Generated encoders fail only on interface fields.
 	if err := s.Store.SaveWitnessRecord(envelope.Wrap(recordFormatVersion, encoded)); err != nil {
 		return fmt.Errorf("save the observations: %w", err)
 	}
 	s.saved.Store(record)
-	s.savedCount = receivedCount
 	return nil
 }
 

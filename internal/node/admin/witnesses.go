@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tenure/internal/backend/backendrpc"
+	"tenure/internal/cluster/witness"
 	"tenure/internal/node/config"
 	"tenure/internal/platform/rpc"
 )
@@ -62,12 +63,24 @@ func (c *Client) ApplyWaiver(waiver *Waiver) (err error) {
 	return err
 }
 
+// AcknowledgeLostWrites ends the report of lost writes by the storage server with name.
+func (c *Client) AcknowledgeLostWrites(name string) error {
+	node, err := c.Settings.FindNode(config.RoleStorage, name)
+	if err != nil {
+		return err
+	}
+	if err := witness.AcknowledgeLoss(c.Endpoint, node.GetPeer()); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
 // addLostWriteProblems reports each witness that has returned with writes which the running history lacks.
 func (s *Status) addLostWriteProblems(nodes []nodeSnapshot) {
 	for _, node := range nodes {
 		if node.report != nil && node.report.LostWritesReason != "" {
 			s.addProblem(KindWritesLost, []string{node.Name}, "acknowledged writes may be lost, according to %s: %s; run 'tenure fsck', "+
-				"and repeat the writes and deletes that followed the snapshots. This report ends when %[1]s restarts on a disk that the cluster admits",
+				"repeat the writes and deletes that followed the snapshots, and then run 'tenure witness acknowledge %[1]s'",
 				node.Name, node.report.LostWritesReason)
 		}
 	}

@@ -202,8 +202,8 @@ type Storage struct {
 	Follower
 	Server       *storage.Server
 	Registration *controllerclient.StorageRegistration
-	// LossCheck is nil without Environment.WitnessStore.
-	LossCheck *witness.LossCheck
+	// Witness is nil without Environment.WitnessStore.
+	Witness *witness.Server
 }
 
 // StartStorage starts a storage server on disk, which runs until ctx is canceled.
@@ -222,7 +222,8 @@ func StartStorage(ctx context.Context, environment Environment, disk storage.Dis
 				return recorded.GetPosition()
 			},
 		}
-		started.LossCheck = witness.StartLossCheck(ctx, dependencies, environment.BackendClient, witness.Serve(dependencies))
+		started.Witness = witness.Serve(dependencies)
+		started.Witness.StartLossCheck(ctx, environment.BackendClient)
 		witness.StartAnnouncing(ctx, environment.Endpoint, started.Watcher, environment.Node.GetPeer(), diskIdentity)
 	}
 	started.Server = storage.Start(ctx, storage.Dependencies{
