@@ -115,7 +115,7 @@ func (c *cluster) rollBackBackend(*node) func() {
 			if n.duplicate != nil {
 				n.duplicate.process.Crash()
 			}
-			if n.isRunning() && !n.hasSeenLaterCommits(disks) {
+			if n.isRunning() && (n.isInStartCheck() || !n.hasSeenLaterCommits(disks)) {
 				c.crashNode(n)()
 			} else if n.isRunning() && n.role == roleMetadata {
 				c.CountFault("reached: backend rolled back under a running owner")
@@ -135,6 +135,11 @@ func (c *cluster) rollBackBackend(*node) func() {
 			}
 		}
 	}
+}
+
+// isInStartCheck reports whether n discards its observations after each failed attempt. It then reads any disks, and answers nothing from them.
+func (n *node) isInStartCheck() bool {
+	return n.role == roleMetadata && n.metadata == nil || n.gateway != nil && n.gateway.Watcher.GetMap() == nil
 }
 
 // hasSeenLaterCommits reports whether n has had a quorum in which both replicas were ahead of their snapshots, which are in the order of positions.
