@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -89,7 +90,7 @@ func newRecoverInspectCommand(getConfigPath func() string) *cobra.Command {
 				fmt.Fprintln(command.OutOrStdout(), noDirectoryMessage)
 				return nil
 			}
-			return errors.Join(printDescriptions(command.OutOrStdout(), recovery.ListDescriptions(reports)), recovery.WriteReports(arguments[0], reports))
+			return errors.Join(printReports(command.OutOrStdout(), reports), recovery.WriteReports(arguments[0], reports))
 		})
 	}
 	return command
@@ -140,7 +141,9 @@ func (o *recoverOptions) runConfirmed(command *cobra.Command, settings *config.C
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(restore.CheckStopped(settings), printRecoveryPlan(command.OutOrStdout(), plan)); err != nil || o.isDryRun {
+	planned := slices.DeleteFunc(slices.Clone(reports), func(report recovery.Report) bool { return slices.Contains(o.absentNames, report.Description.Node) })
+	output := command.OutOrStdout()
+	if err := errors.Join(restore.CheckStopped(settings), printReports(output, planned), printLosses(output, plan)); err != nil || o.isDryRun {
 		return err
 	}
 	if err := o.confirm(adminContext{progress: command.ErrOrStderr()}, "The cluster will continue from these disks."); err != nil {
@@ -164,10 +167,21 @@ func savePlanForLateDisks(settings *config.Config, plan *recovery.Plan, configPa
 	return restore.WriteDocument(filepath.Join(directory, recoveryPlanFileName), plan)
 }
 
-func printRecoveryPlan(output io.Writer, plan *recovery.Plan) error {
-	if err := printDescriptions(output, plan.Directories); err != nil {
-		return err
+// printReports omits the times of the files, since a start that the cluster refuses also writes those.
+func printReports(output io.Writer, reports []recovery.Report) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NODE\tCLUSTER\tLAST MAP\tFORMAT")
+	for _, report := range reports {
+		lastMap := "-"
+		if version := report.GetMapVersion(); version != 0 {
+			lastMap = fmt.Sprint(version)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\n", report.Description.Node, report.Description.ClusterID, lastMap, report.Description.FormatVersion)
 	}
+	return table.Flush()
+}
+
+func printLosses(output io.Writer, plan *recovery.Plan) error {
 	if len(plan.Losses) == 0 {
 		fmt.Fprintln(output, "\nNo disk has recorded a write that the backend disks lack, so a remedy of 'tenure status' that loses nothing may suffice.")
 	} else {
@@ -176,9 +190,9 @@ func printRecoveryPlan(output io.Writer, plan *recovery.Plan) error {
 	for _, loss := range plan.Losses {
 		fmt.Fprintln(output, "- "+loss)
 	}
-	_, err := fmt.Fprintln(output, "Objects, replacements and deletes from after the last write of a backend disk may be undone,\n"+
-		"and so may those of the 10 s before it. An older object is lost if its volume was collected later,\n"+
-		"because it was replaced, deleted or moved.")
+	_, err := fmt.Fprintln(output, "Objects, replacements and deletes since a backend disk's snapshot was taken, or since it last served clients,\n"+
+		"may be undone, and so may those of the 10 s before that. The disks do not record that time.\n"+
+		"An older object is lost if its volume was collected later, because it was replaced, deleted or moved.")
 	return err
 }
 

@@ -156,7 +156,7 @@ func applyRestorePlan(host *restore.Host, plan *restore.Plan, output io.Writer) 
 
 func printDescriptions(output io.Writer, descriptions []datadir.Description) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tCLUSTER\tBACKUP\tLAST WRITE\tFORMAT")
+	fmt.Fprintln(table, "NODE\tCLUSTER\tBACKUP\tFILES MODIFIED\tFORMAT")
 	for _, description := range descriptions {
 		lastWrite := "-"
 		if !description.LastWriteTime.IsZero() {

@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -101,6 +103,24 @@ func TestRecoveryChangesNothingWithoutAConfirmation(t *testing.T) {
 	f.waitForProblem(admin.KindNodeNotReady, "run 'tenure recover'")
 	_, err = f.RunCommand("recover", "--yes")
 	require.ErrorContains(t, err, "directory is in use")
+}
+
+// A refused start writes to the backend disks, and must not make them look more recent.
+func TestRecoveryDescribesSnapshotsEquallyAfterARefusedStart(t *testing.T) {
+	t.Parallel()
+	f := startRolledBackFixture(t)
+	describeBackendDisks := func() []string {
+		output, err := f.RunCommand("recover", "--dry-run")
+		require.NoError(t, err)
+		return regexp.MustCompile(`(?m)^backend-\d .*$`).FindAllString(output, -1)
+	}
+	expected := describeBackendDisks()
+	require.Len(t, expected, len(f.GetProcesses(config.RoleBackend)))
+	time.Sleep(time.Second) // A printed time has that resolution.
+	f.startStopped()
+	f.waitForProblem(admin.KindNodeNotReady, "run 'tenure recover'")
+	f.KillAll()
+	require.Equal(t, expected, describeBackendDisks())
 }
 
 func TestRecoveryInStepsIsRepeatedAndAdmitsALateStorageDisk(t *testing.T) {

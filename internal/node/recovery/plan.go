@@ -12,6 +12,7 @@ import (
 	"tenure/internal/backend/diskstore"
 	"tenure/internal/backend/localstore"
 	"tenure/internal/backend/replication"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/witness"
 	"tenure/internal/node/config"
 	"tenure/internal/node/datadir"
@@ -23,6 +24,14 @@ type Report struct {
 	Description datadir.Description `json:"description"`
 	Backend     *BackendDisk        `json:"backend,omitempty"`
 	Storage     *StorageDisk        `json:"storage,omitempty"`
+}
+
+// GetMapVersion returns the highest version of a map that the disk holds or has recorded, or 0.
+func (r *Report) GetMapVersion() clustermap.Version {
+	if r.Backend != nil {
+		return r.Backend.MapVersion
+	}
+	return r.Description.Disk.MapVersion
 }
 
 // Plan is a restore.Plan whose backend disks lack writes.
@@ -91,8 +100,7 @@ func ReadReports(directory string, settings *config.Config) (reports []Report, e
 	return reports, nil
 }
 
-// ListDescriptions returns the Description of each of reports.
-func ListDescriptions(reports []Report) (descriptions []datadir.Description) {
+func listDescriptions(reports []Report) (descriptions []datadir.Description) {
 	for _, report := range reports {
 		descriptions = append(descriptions, report.Description)
 	}
@@ -101,7 +109,7 @@ func ListDescriptions(reports []Report) (descriptions []datadir.Description) {
 
 // NewPlan returns a plan with a new cluster ID. Each storage and backend server of settings needs a report of a used disk, or must be in absentNames.
 func NewPlan(settings *config.Config, reports []Report, absentNames []string) (*Plan, error) {
-	directories, err := restore.NewPlan(settings, ListDescriptions(reports), absentNames)
+	directories, err := restore.NewPlan(settings, listDescriptions(reports), absentNames)
 	if err != nil {
 		return nil, err
 	}
