@@ -102,10 +102,7 @@ rules. Reads of those keys then get 404, and creates succeed.`,
 			if err := deleteLost(c, lost, *concurrency, confirm); err != nil {
 				return err
 			}
-			if remainingCount := report.CountOtherProblems(lost); remainingCount > 0 {
-				return fmt.Errorf("%d other pieces lack a second copy or have no good copy", remainingCount)
-			}
-			return nil
+			report.SubtractLost(lost)
 		}
 		return errors.Join(err, buildCheckError(report))
 	})

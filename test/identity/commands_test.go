@@ -44,4 +44,5 @@ func TestDeletingLostObjectsFailsWhileAnotherPieceIsDamaged(t *testing.T) {
 	output, err := f.RunCommand("fsck", "--delete-lost", "--yes")
 	require.Contains(t, output, "Deleted")
 	require.ErrorContains(t, err, "have no good copy")
+	require.ErrorContains(t, err, "exit status 4")
 }

@@ -40,6 +40,17 @@ func (r *CheckReport) CountProblems() int64 {
 	return r.DegradedCount + r.UnreachableCount + r.LostCount
 }
 
+// selectCount returns the count of r that piece, which lacks a good copy, belongs to.
+func (r *CheckReport) selectCount(piece *Piece) *int64 {
+	switch {
+	case piece.countCopies(CopyGood) > 0:
+		return &r.DegradedCount
+	case piece.countCopies(CopyUnreachable) > 0:
+		return &r.UnreachableCount
+	}
+	return &r.LostCount
+}
+
 // PieceProblem is a live piece with fewer than two good copies.
 type PieceProblem struct {
 	Bucket     string `json:"bucket"`
@@ -160,14 +171,7 @@ func (c *pointerCheck) recordPage(page *metadatarpc.Page, failed []pageItem) {
 		report.CheckedBytes += entry.Object.Size
 	}
 	for _, item := range failed {
-		switch {
-		case item.verified.countCopies(CopyGood) > 0:
-			report.DegradedCount++
-		case item.verified.countCopies(CopyUnreachable) > 0:
-			report.UnreachableCount++
-		default:
-			report.LostCount++
-		}
+		*report.selectCount(&item.verified)++
 		if len(report.Problems) < MaxListedProblems || item.verified.countCopies(CopyGood) == 0 {
 			report.Problems = append(report.Problems, PieceProblem{
 				Bucket: getBucketName(c.Watcher.GetMap(), item.entry.Bucket), Key: item.entry.Key,

@@ -26,18 +26,17 @@ func (r *CheckReport) ListLost() (lost []PieceProblem) {
 	return lost
 }
 
-// CountOtherProblems returns the number of pieces with fewer than two good copies outside the versions of lost, which ListLost has returned.
-func (r *CheckReport) CountOtherProblems(lost []PieceProblem) int64 {
-	count, isLost := r.CountProblems(), map[*metadatarpc.Entry]bool{}
+// SubtractLost removes from the counts of problems the pieces of the versions of lost, which ListLost has returned.
+func (r *CheckReport) SubtractLost(lost []PieceProblem) {
+	isLost := map[*metadatarpc.Entry]bool{}
 	for _, problem := range lost {
 		isLost[problem.entry] = true
 	}
 	for _, problem := range r.Problems {
 		if isLost[problem.entry] {
-			count--
+			*r.selectCount(&problem.Piece)--
 		}
 	}
-	return count
 }
 
 // DeleteLost deletes the versions of lost, which CheckReport.ListLost has returned, unless they have been replaced (R2). It returns their number.
