@@ -139,6 +139,9 @@ func (c *cluster) rollBackBackend(*node) func() {
 
 // isInStartCheck reports whether n discards its observations after each failed attempt. It then reads any disks, and answers nothing from them.
 func (n *node) isInStartCheck() bool {
+	if n.storage != nil {
+		return !n.storage.Witness.IsRegistered(n.storage.Watcher.GetMap())
+	}
 	return n.role == roleMetadata && n.metadata == nil || n.gateway != nil && n.gateway.Watcher.GetMap() == nil
 }
 

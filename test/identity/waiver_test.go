@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -132,5 +133,31 @@ func TestWitnessesThatMoveWhileTheBackendIsDownNeedNoWaiver(t *testing.T) {
 	for _, process := range moved {
 		f.waitUntilReady(process)
 	}
+	f.requireObjects()
+}
+
+// A storage server has read the snapshots, whose boots the current disks lack. No metadata server runs that could tell it which disks to follow.
+func TestStatusAdvisesNoRecoveryOnceTheCurrentDisksAreBack(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1})
+	silent := f.GetProcesses(config.RoleStorage)[:2]
+	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
+	f.createObjects()
+	f.waitForWitnesses()
+	f.KillAll()
+	mountCurrent := mountSnapshots()
+	f.startAllExcept(silent...)
+	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
+	time.Sleep(startDelay)
+	mountCurrent()
+	f.startAllExcept(silent...)
+	f.waitForProblem(admin.KindNodeNotReady, "run 'tenure witness waive storage-1 storage-2'")
+	time.Sleep(startDelay)
+	f.waitUntil("no problem names a recovery", func() (bool, any) {
+		problems := f.GetAdminClient().ReadStatus().FormatProblems()
+		return !strings.Contains(problems, "tenure recover"), problems
+	})
+	f.waiveWitnesses("storage-1", "storage-2")
+	f.StartAll()
 	f.requireObjects()
 }

@@ -173,8 +173,11 @@ func (c *Check) getLayout() *backendrpc.Layout {
 
 // StartFollowing lets a process that only reads the map leave a history which the metadata servers do not use, for example
 // after it has started on old backend disks. Its watcher then decides whether the new maps include those that it has seen.
-func (c *Check) StartFollowing(ctx context.Context) {
+// Until hasActed holds, the process may have read only disks that no node has confirmed, so it follows any others.
+func (c *Check) StartFollowing(ctx context.Context, hasActed func() bool) {
+	isBound := false
 	sched.RunPeriodically(ctx, c.Endpoint.Runtime, exchangeInterval, func() {
+		isBound = isBound || hasActed()
 		refusal := c.Client.GetRefusal()
 		if refusal == nil {
 			return
@@ -182,7 +185,7 @@ func (c *Check) StartFollowing(ctx context.Context) {
 		namesRefusedBoots := func(observation backendrpc.Observation) bool {
 			return observation.Set == refusal.Set && observation.BootIDs == refusal.BootIDs
 		}
-		if slices.ContainsFunc(c.getRecords(c.drawMetadataServers()), func(record *Record) bool {
+		if !isBound || slices.ContainsFunc(c.getRecords(c.drawMetadataServers()), func(record *Record) bool {
 			return record != nil && slices.ContainsFunc(record.Observations, namesRefusedBoots)
 		}) {
 			c.Client.ForgetObservations()

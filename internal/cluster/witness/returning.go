@@ -76,7 +76,7 @@ func (s *Server) compareObservations(current *clustermap.Map, client *backendcli
 
 // hasHistoryContinued reports whether a controller has run on the present backend disks. Until then the metadata servers refuse them, and nothing is lost.
 func (s *Server) hasHistoryContinued(current *clustermap.Map) bool {
-	return s.isRegistered(current) || current.Contradicts(s.loaded.Position) || current.Contradicts(s.GetDiskPosition())
+	return s.IsRegistered(current) || current.Contradicts(s.loaded.Position) || current.Contradicts(s.GetDiskPosition())
 }
 
 // reportLoss leaves a disk that waits for an operator unchanged.
@@ -86,7 +86,7 @@ func (s *Server) reportLoss(current *clustermap.Map, reason string) {
 	defer s.lock.Release(1)
 	record := *s.saved.Load()
 	record.Loss = LossState{Reason: reason}
-	if s.loss.Store(&record.Loss); s.isRegistered(current) {
+	if s.loss.Store(&record.Loss); s.IsRegistered(current) {
 		if err := s.saveRecordLocked(&record); err != nil {
 			s.Logger.Warn("cannot save the report of lost writes", "error", err)
 		}
@@ -106,7 +106,7 @@ func (s *Server) handleAcknowledgement(*rpc.Empty) (*rpc.Empty, error) {
 	current := s.Watcher.GetMap()
 	if s.GetLoss() == nil {
 		return &rpc.Empty{}, nil
-	} else if !s.isRegistered(current) {
+	} else if !s.IsRegistered(current) {
 		return nil, errors.New("the cluster has not admitted its data_dir, which stays unchanged; if 'tenure status' says that it is of another history, " +
 			"start the server on an empty data_dir, which also ends the report")
 	}

@@ -75,7 +75,8 @@ func Serve(dependencies ServerDependencies) *Server {
 	return s
 }
 
-func (s *Server) isRegistered(current *clustermap.Map) bool {
+// IsRegistered reports whether current, which may be nil, lists the process.
+func (s *Server) IsRegistered(current *clustermap.Map) bool {
 	return current != nil && slices.ContainsFunc(current.StorageServers, func(listed clustermap.StorageServer) bool { return listed.BootID == s.BootID })
 }
 
@@ -98,7 +99,7 @@ func (s *Server) handleExchange(request *ExchangeRequest) (*ExchangeReply, error
 	if current != nil && current.Version < request.MapVersion && current.FindMember(request.Incarnation) == nil { // It has just joined.
 		current = s.Watcher.WaitForVersion(request.MapVersion, commitTimeout/2)
 	}
-	reply := &ExchangeReply{BootID: s.BootID, IsRecorded: s.isRegistered(current) && current.FindMember(request.Incarnation) != nil}
+	reply := &ExchangeReply{BootID: s.BootID, IsRecorded: s.IsRegistered(current) && current.FindMember(request.Incarnation) != nil}
 	if reply.IsRecorded {
 		received := request.Observations
 		// The first request after a restart must not replace the saved record. A restore starts a new term, so one of the current term is not abandoned.

@@ -111,11 +111,13 @@ func getWatcherOptions(environment Environment, options Options) mapstore.Option
 }
 
 // startRelayingFollower is StartFollower for a role that can work while only the metadata servers reach the backend.
-func startRelayingFollower(ctx context.Context, environment Environment, options Options) Follower {
+// actsOnMap reports whether the role uses its argument for more than its own registration.
+func startRelayingFollower(ctx context.Context, environment Environment, options Options, actsOnMap func(*clustermap.Map) bool) Follower {
+	watcher := mapstore.NewRelayingWatcher(ctx, environment.Endpoint, environment.Backend, getWatcherOptions(environment, options), environment.Logger)
 	if environment.BackendClient != nil {
-		NewHistoryCheck(environment, options).StartFollowing(ctx)
+		NewHistoryCheck(environment, options).StartFollowing(ctx, func() bool { return watcher.GetMap() != nil && actsOnMap(watcher.GetMap()) })
 	}
-	return newFollower(environment, mapstore.NewRelayingWatcher(ctx, environment.Endpoint, environment.Backend, getWatcherOptions(environment, options), environment.Logger), options)
+	return newFollower(environment, watcher, options)
 }
 
 func newFollower(environment Environment, watcher *mapstore.Watcher, options Options) Follower {
@@ -208,8 +210,11 @@ type Storage struct {
 
 // StartStorage starts a storage server on disk, which runs until ctx is canceled.
 func StartStorage(ctx context.Context, environment Environment, disk storage.Disk, diskIdentity identity.Store, options Options) *Storage {
-	started := &Storage{Follower: startRelayingFollower(ctx, environment, options)}
 	bootID := clustermap.BootID(max(1, environment.Endpoint.Runtime.Random()))
+	started := &Storage{Follower: startRelayingFollower(ctx, environment, options, func(current *clustermap.Map) bool {
+		listed := current.FindStorageServer(environment.Node.Name)
+		return listed != nil && listed.BootID == bootID // R23
+	})}
 	identity.ServeDisk(environment.Endpoint, diskIdentity)
 	if environment.BackendClient != nil {
 		environment.BackendClient.GetDirectory().ServeHints()
@@ -251,7 +256,7 @@ func StartGateway(ctx context.Context, environment Environment, options Options)
 	if environment.BackendClient != nil {
 		options.Watcher.CheckFirstMap = NewHistoryCheck(environment, options).CheckFirstMap
 	}
-	started := &Gateway{Follower: startRelayingFollower(ctx, environment, options)}
+	started := &Gateway{Follower: startRelayingFollower(ctx, environment, options, func(*clustermap.Map) bool { return true })}
 	options.Extent.LeaseHolderName = environment.Node.Name
 	started.Data = extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger)
 	started.Store = gateway.New(gateway.Dependencies{
