@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check.sh [quick|full] [log|map|move|quorum|retention|rollback|shard|witness]...   (default: quick, all models)
+# Usage: check.sh [quick|full] [log|map|move|pipeline|quorum|retention|rollback|shard|witness]...   (default: quick, all models)
 #
 # quick checks small bounds in under two minutes; full adds the large bounds.
 # Prints one line per case. Exits with 1 if any result differs from the expected
@@ -84,6 +84,14 @@ check_map() {
 	# Properties that R12 and R13 do not provide.
 	check_case map commit_in_version_order PROBE_COMMIT_ORDER
 	check_case map ancestors_durable PROBE_VERSION_GAP
+}
+
+check_pipeline() {
+	check_case pipeline pass
+	local mutant
+	for mutant in WAIT_FOR_PREVIOUS_ANSWER_ONLY CHECK_PREVIOUS_OUTCOME SETTLE_WITHOUT_DECISION COUNT_SURVIVES_HANDOFF; do
+		check_case pipeline follows_earlier_writes "MUTANT_$mutant"
+	done
 }
 
 check_quorum() {
@@ -174,12 +182,12 @@ check_witness() {
 	check_case witness is_batch_replayed MUTANT_FENCE_GET_BEFORE_ROUND
 }
 
-(($# > 0)) || set -- log map move quorum retention rollback shard witness
+(($# > 0)) || set -- log map move pipeline quorum retention rollback shard witness
 for model in "$@"; do
 	case $model in
-	log | map | move | quorum | retention | rollback | shard | witness) "check_$model" ;;
+	log | map | move | pipeline | quorum | retention | rollback | shard | witness) "check_$model" ;;
 	*)
-		echo "unknown model '$model': expected log, map, move, quorum, retention, rollback, shard or witness" >&2
+		echo "unknown model '$model': expected log, map, move, pipeline, quorum, retention, rollback, shard or witness" >&2
 		exit 2
 		;;
 	esac

@@ -10,6 +10,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
+	"tenure/internal/object/pipeline"
 	"tenure/internal/platform/flow"
 	"tenure/internal/platform/sched"
 )
@@ -41,6 +42,9 @@ type pendingWrite struct {
 	admissionWait time.Duration
 	// storageWait is the part of requestTimeout that storing a small body has used.
 	storageWait time.Duration
+	// turn is set for a pipelined write, and turnWait is the part of requestTimeout that sendInTurn has used.
+	turn     *pipeline.Turn
+	turnWait time.Duration
 	// mayBeRetry is set if the request's ID comes from its client.
 	mayBeRetry bool
 	// isBucketAbsent is set if the bucket did not exist when the write began.
@@ -60,7 +64,7 @@ func (write *pendingWrite) isRefused() bool {
 
 // getDeadline returns the deadline of a wait that begins at now.
 func (write *pendingWrite) getDeadline(now time.Duration) time.Duration {
-	return now + requestTimeout - write.admissionWait - write.storageWait
+	return now + requestTimeout - write.admissionWait - write.storageWait - write.turnWait
 }
 
 // ensureDetails returns write.Details, which it allocates if they are nil.
@@ -139,6 +143,13 @@ func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int
 
 // commitWrite returns the outcome of write. It never deletes the write's pieces (R17).
 func (g *Gateway) commitWrite(write *pendingWrite) (metadatarpc.Outcome, error) {
+	if write.turn != nil {
+		if reply, err := g.sendInTurn(write); err != nil {
+			return metadatarpc.Outcome{}, err
+		} else if reply != nil {
+			return reply.Outcome, reply.Status.GetError()
+		}
+	}
 	if write.denial != nil { // Owners trust the gateway's authorization, so they must not get the write itself.
 		return g.replayOutcome(write, write.denial)
 	}

@@ -42,7 +42,10 @@ func (g *Gateway) putReplace(write *pendingWrite, input *object.PutInput) (outco
 	describeBody(write, input.Body, input.Size)
 	write.setPutFingerprint(input)
 	predicted := g.contention.predictReplace(clustermap.HashKey(write.request.Bucket, write.name.Key), input.Conditions.IfMatch)
-	defer func() { predicted.release(err == nil || errors.Is(err, object.ErrPreconditionFailed)) }()
+	// The If-Match of a refused pipelined write may never have been the key's ETag, and becomes it when the client sends its chain again.
+	defer func() {
+		predicted.release(err == nil || write.turn == nil && errors.Is(err, object.ErrPreconditionFailed))
+	}()
 	if predicted.isStale {
 		if predicted.delay > 0 {
 			write.permit.Suspend()
@@ -53,10 +56,10 @@ func (g *Gateway) putReplace(write *pendingWrite, input *object.PutInput) (outco
 			return outcome, err
 		}
 	}
-	if err = g.storePieces(write, bytes.NewReader(body.Bytes), input.Size); err != nil {
+	if err = g.storePieces(write, write.describeSuccessor(bytes.NewReader(body.Bytes)), input.Size); err != nil {
 		return outcome, err
 	}
-	if predicted.isHot && input.Size <= metadatarpc.MaxHotBodyBytes {
+	if predicted.isHot && input.Size <= metadatarpc.MaxHotBodyBytes && (write.turn == nil || !write.turn.HasSuccessor()) {
 		write.HotBody, write.Reader = body.Bytes, g.readerID
 	}
 	return g.commitWrite(write)

@@ -22,7 +22,7 @@ func (g *Gateway) selectVolumeClass(write *pendingWrite) clustermap.VolumeClass 
 
 // PutObject stores an object from a request body.
 func (g *Gateway) PutObject(input *object.PutInput) (object.WriteResult, error) {
-	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPut, requestScope{operation: object.NamePut}, input.Size)
+	write, err := g.beginPut(input)
 	if err != nil {
 		return object.WriteResult{}, err
 	}
@@ -86,7 +86,7 @@ func (g *Gateway) storeBody(write *pendingWrite, body digestedBody, size int64) 
 	case write.isRefused():
 		write.permit.Suspend()
 		err = drainBody(body)
-	case size > maxBufferedBytes && write.Conditions != (object.Conditions{}):
+	case size > maxBufferedBytes && write.Conditions != (object.Conditions{}) && write.turn == nil: // An early read would miss the earlier writes (R34).
 		err = g.storeLargeConditionalBody(write, body, size)
 	default:
 		err = g.storePieces(write, body, size)

@@ -144,7 +144,7 @@ func (c *inboundCall) decide(t *transaction) (err error) {
 		return errOverloaded
 	}
 	c.isAdmitted = true
-	c.reply.Outcome, err = decideWrite(t, c.request)
+	c.reply.Outcome, err = decideInTurn(t, c.request)
 	return err
 }
 

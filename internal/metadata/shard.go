@@ -80,6 +80,7 @@ type shard struct {
 	keyQueues   map[uint64][]submission
 	transaction transaction
 	writers     writerTable
+	pipelines   pipelineTable
 }
 
 func newShard(owner *owner, id clustermap.ShardID, epoch clustermap.Version) *shard {

@@ -52,6 +52,7 @@ func (s *shard) tryDecision(keyHash uint64, request submission, values *prefetch
 	case err != nil:
 		return verdict{err: err}
 	case len(t.record) == 0:
+		s.pipelines.recordDecision(t.decidedPosition)
 		return verdict{needsConfirmation: true, sequence: *s.getSequenceSlot(keyHash)}
 	}
 	sequence, err := s.owner.log.Append(s.id, t.record, request.finish)
@@ -62,6 +63,7 @@ func (s *shard) tryDecision(keyHash uint64, request submission, values *prefetch
 		panic(fmt.Sprintf("apply a record that shard %d staged: %v", s.id, err))
 	}
 	s.lastSequence, *s.getSequenceSlot(keyHash) = sequence, sequence
+	s.pipelines.recordDecision(t.decidedPosition)
 	return verdict{}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/index"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/metadata/usage"
 	"tenure/internal/object"
 )
@@ -44,6 +45,8 @@ type transaction struct {
 	record []byte
 	// removedParts, if set, holds further changes that a goroutine has prepared. stageDisplaced adds them to record.
 	removedParts *uploadParts
+	// decidedPosition is set if the decision gives a pipelined write a final status.
+	decidedPosition *metadatarpc.PipelinePosition
 	// keyScratch and valueScratch are valid until the next call that builds a key or value.
 	keyScratch, valueScratch []byte
 	// objectKey and objectValue are the last object entry that getValue returned.
@@ -57,7 +60,7 @@ type transaction struct {
 
 func (t *transaction) reset(clusterMap *clustermap.Map, values *prefetched) {
 	t.clusterMap, t.prefetched = clusterMap, values
-	t.missingKey, t.missingTask, t.removedParts = nil, nil, nil
+	t.missingKey, t.missingTask, t.removedParts, t.decidedPosition = nil, nil, nil, nil
 	t.record, t.objectKey, t.objectValue = t.record[:0], t.objectKey[:0], nil
 	if cap(t.record) > 1<<16 {
 		t.record, t.valueScratch = nil, nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/object/pipeline"
 )
 
 // Limits of S3 that both the front end and the owners enforce.
@@ -127,6 +128,8 @@ type PutInput struct {
 	Body    Body
 	// Size is the declared length of Body, or UnknownSize.
 	Size int64
+	// Turn, if set, orders the put behind the earlier ones of its connection. The caller finishes it.
+	Turn *pipeline.Turn
 }
 
 // CopyInput writes an object from the current version of Source.

@@ -34,6 +34,8 @@ type Scenario struct {
 
 	GatewayCount, MetadataCount, StorageCount, BackendCount int
 	ClientCount, HotKeyCount                                int
+	// PipelineClientCount further clients pipeline chains of replaces.
+	PipelineClientCount int
 	// HostCount, if positive, distributes each role's nodes over that many hosts, as `tenure init --hosts` does.
 	// Otherwise each node has its own host.
 	HostCount int

@@ -32,6 +32,9 @@ func startWorkload(c *cluster) *workload {
 		w.startTask((&client{workload: w, id: id, gatewayIndex: id}).runObjectRequests)
 	}
 	w.startPatchClients()
+	for index := range c.scenario.PipelineClientCount {
+		w.startTask((&client{workload: w, id: firstPipelineClientID + index}).runPipelines)
+	}
 	if c.DrawChance(0.5) {
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount}).runBucketRounds)
 	}

@@ -29,6 +29,8 @@ const (
 const (
 	// unsharedDivisor is for the part in which small requests are not attributed to their senders, and so take no mutex.
 	unsharedDivisor = 4
+	// spareDivisor is for the part in which pipelined requests run concurrently.
+	spareDivisor = 8
 	// waiterShareDivisor is for one account's new requests that wait for more memory.
 	waiterShareDivisor = 8
 	// waitingDivisor is for all requests that wait. If they could fill the budget, none would ever get its memory.
@@ -68,6 +70,9 @@ func NewBudget(runtime sched.Runtime, limitBytes int64) *Budget {
 
 // GetUsedBytes returns the sum of all reservations.
 func (b *Budget) GetUsedBytes() int64 { return b.usedBytes.Load() }
+
+// HasSpareMemory reports whether a request that could as well wait in its socket may start.
+func (b *Budget) HasSpareMemory() bool { return b.usedBytes.Load() < b.limitBytes/spareDivisor }
 
 // GetWaitingBytes returns the sum of the reservations that wait for more.
 func (b *Budget) GetWaitingBytes() int64 { return b.waitingBytes.Load() }

@@ -22,6 +22,9 @@ type Client struct {
 	startedAt    time.Time
 	isBulk       bool
 	isBelowShare atomic.Bool
+	// inputDelay replaces that of the socket, which belongs to a later request, once StartRequest has set isConcurrent.
+	isConcurrent bool
+	inputDelay   time.Duration
 }
 
 // Start binds a zero Client to a request of connection.
@@ -54,8 +57,8 @@ func (c *Client) RecordBelowShare() { c.isBelowShare.Store(true) }
 
 // GetInputDelay implements object.Client.
 func (c *Client) GetInputDelay() time.Duration {
-	if c.socket == nil {
-		return 0
+	if c.socket == nil || c.isConcurrent {
+		return c.inputDelay
 	}
 	return c.socket.GetInputDelay()
 }

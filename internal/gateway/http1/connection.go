@@ -10,7 +10,7 @@ import (
 	"tenure/internal/platform/eventloop"
 )
 
-// Connection serves the HTTP/1.1 requests of one connection, one at a time. It implements eventloop.ClientHandler.
+// Connection serves the HTTP/1.1 requests of one connection in order. It implements eventloop.ClientHandler.
 // Errors from its deadline calls are ignored, since they recur in the next transfer.
 type Connection struct {
 	net.Conn
@@ -25,18 +25,22 @@ type Connection struct {
 	isAbandoned bool
 	// needsHandshake is set until the TLS handshake.
 	needsHandshake bool
+	reader         connectionReader
 	input          Input
 	body           Body
 	discard        inputDiscard
+	// queue is nil unless the client pipelines.
+	queue *requestQueue
 }
 
 func (s *Server) newConnection(socket *eventloop.Connection) *Connection {
 	usesTLS := s.options.TLS != nil
 	c := &Connection{Conn: socket, socket: socket, server: s, peer: DescribePeer(socket, usesTLS), needsHandshake: usesTLS}
-	c.isSurplus, c.input.source = s.connectionCount.Add(1) > int64(s.options.MaxConnections), socket
+	c.isSurplus = s.connectionCount.Add(1) > int64(s.options.MaxConnections)
+	c.reader, c.input.source = connectionReader{connection: c, source: socket}, &c.reader
 	if usesTLS {
 		reader := newTLSReader(socket, s.options.TLS)
-		c.Conn, c.input.source = reader.connection, reader
+		c.Conn, c.reader.source = reader.connection, reader
 	}
 	return c
 }
@@ -47,6 +51,8 @@ func (c *Connection) HandleClose() { c.server.connectionCount.Add(-1) }
 // ServeInput implements eventloop.ClientHandler.
 func (c *Connection) ServeInput() (keepsOpen bool) {
 	keepsOpen, err := c.serveRequests()
+	// A client that has closed only its sending side still reads these responses. If keepsOpen is set, there are none.
+	_ = c.FinishEarlierRequests()
 	if err != nil && !errors.Is(err, io.EOF) {
 		c.server.logger.Debug("client connection failed", "error", err)
 	}
@@ -74,7 +80,7 @@ func (c *Connection) serveRequests() (keepsOpen bool, err error) {
 				return keepsOpen, err
 			}
 		}
-		if hasInput, err := c.pollInput(); !hasInput {
+		if hasInput, err := c.pollRequest(); !hasInput {
 			return err == nil, err
 		}
 		head, err := c.receiveHead()
@@ -107,6 +113,21 @@ func (c *Connection) completeHandshake() (err error) {
 		s.handler.RecordRefusedHandshake()
 	}
 	return err
+}
+
+// pollRequest is pollInput, but returns true only once another request may start, and false without an error only once every request has its response.
+func (c *Connection) pollRequest() (hasInput bool, err error) {
+	if err := c.writeResponsesWhile(c.isQueueFull); err != nil {
+		return false, err
+	}
+	for {
+		if hasInput, err = c.pollInput(); hasInput || err != nil || !c.hasQueuedRequests() {
+			return hasInput, err
+		}
+		if err := c.waitForInputOrResponse(); err != nil {
+			return false, err
+		}
+	}
 }
 
 // pollInput reads without waiting, and reports whether c.input has buffered bytes.

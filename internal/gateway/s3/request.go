@@ -33,6 +33,8 @@ type requestState struct {
 	peer   *http1.Peer
 	client http1.Client
 	body   io.Reader
+	// connection is set for a concurrentRequest.
+	connection *http1.Connection
 	// continueConnection is the client's connection while the client waits for "100 Continue".
 	continueConnection net.Conn
 	// holdsReadBuffer is set while memory includes the connection's read buffer.

@@ -15,7 +15,6 @@ import (
 // ServeRequest implements http1.Handler.
 func (s *Server) ServeRequest(c *http1.Connection, head []byte, refusal error) (keepsOpen bool, err error) {
 	r := s.acquireRequest(c, c.GetPeer())
-	defer r.release()
 	r.client.Start(c, r.startedAt, (*requestMemory)(r))
 	r.api.ArrivedAt = clustermap.ClusterTime(c.GetArrivalTime())
 	var frame framing
@@ -26,9 +25,27 @@ func (s *Server) ServeRequest(c *http1.Connection, head []byte, refusal error) (
 		err = r.prepareRequest()
 	}
 	// A refusal holds memory too, if its client does not read it.
-	err = r.runOperation(c, frame, cmp.Or(err, r.admitMemory(c.FollowsRefusal())))
+	err = cmp.Or(err, r.admitMemory(c.FollowsRefusal()))
+	if err == nil && c.IsPipelining() && r.isSmallReplace(frame) && !c.IsDraining() {
+		if err = r.startConcurrently(c); err == nil {
+			return true, nil
+		}
+	}
+	defer r.release()
+	if err := c.FinishEarlierRequests(); err != nil {
+		return false, err
+	}
+	return r.serveAlone(c, frame, err)
+}
+
+// serveAlone executes r unless refusal is set, and sends its response.
+func (r *request) serveAlone(c *http1.Connection, frame framing, refusal error) (keepsOpen bool, err error) {
+	err = r.runOperation(c, frame, refusal)
 	if r.finishResponse(err); r.progress.hasBegun() {
 		return false, r.finishProgress()
+	}
+	if r.body == nil && r.isSmallReplace(frame) {
+		c.DetectPipelining()
 	}
 	c.ClassifyResponse(r.response.status, &r.client)
 	frame.keepsAlive = frame.keepsAlive && r.allowsNextRequest(err) && !c.IsDraining()

@@ -194,6 +194,9 @@ func (d *delivery) sendAttempt(current *clustermap.Map, owner *clustermap.Member
 	request.Owner, request.MapVersion, request.Timeout = owner.Incarnation, current.Version, min(d.deadline-now, pageTimeout)
 	call := method.Start(endpoint, owner.GetPeer(), d.deadline-now, request, d.signal)
 	d.attempts, d.failure, d.failedOwner = append(d.attempts, attempt{call: call, owner: owner.Incarnation, sentAt: now}), errNoReply, 0
+	if request.HandleSend != nil {
+		request.HandleSend()
+	}
 	return maxCheckInterval, nil
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Request Reply Write WriteDetails VersionID Outcome Lookup List PartList Scan Entry Page HotBody
+//msgp:vartuple Request Reply Write WriteDetails VersionID Outcome Lookup List PartList Scan Entry Page HotBody PipelinePosition
 //msgp:replace clustermap.Version with:uint64
 //msgp:replace clustermap.ClusterTime with:int64
 //msgp:replace clustermap.ShardID with:uint16
@@ -49,6 +49,8 @@ type Request struct {
 	Permit *flow.Permit `msg:"-"`
 	// HandleHold, if set, is called whenever the request must wait for an owner. It is not transmitted.
 	HandleHold func() `msg:"-"`
+	// HandleSend, if set, is called after each transmission to an owner. It is not transmitted.
+	HandleSend func() `msg:"-"`
 	// ReplyStorage, if set, is overwritten by the reply, which is then not allocated. It is not transmitted.
 	ReplyStorage *Reply `msg:"-"`
 }
@@ -128,6 +130,16 @@ type Write struct {
 	BegunAt clustermap.ClusterTime
 	// Format3Fingerprint, unless it is 0, is the fingerprint with which formats 1 to 3 recorded the request. It covers fewer parameters.
 	Format3Fingerprint uint64
+	// Position is set for a put that its client has pipelined.
+	Position *PipelinePosition
+}
+
+// PipelinePosition orders the puts of one client connection (R34).
+type PipelinePosition struct {
+	// PipelineID is random, and Index is the count of the pipeline's earlier writes.
+	PipelineID, Index uint64
+	// IsSpeculative is set unless each of those has had its answer. The write then gets StatusOutOfTurn, unless the owner has decided the previous one.
+	IsSpeculative bool
 }
 
 // WriteDetails holds the parameters of copies, multipart uploads and patches.

@@ -908,6 +908,68 @@ func (z *PartList) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z PipelinePosition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.PipelineID)
+	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendBool(o, z.IsSpeculative)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PipelinePosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.PipelineID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PipelineID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsSpeculative, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSpeculative")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PipelinePosition) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z ReaderID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint16(o, uint16(z))
@@ -2039,8 +2101,8 @@ func (z *VersionID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint8(o, uint8(z.Operation))
 	o = msgp.AppendInt64(o, int64(z.Stamp))
 	o = msgp.AppendString(o, z.AccessKeyID)
@@ -2068,6 +2130,15 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint16(o, uint16(z.Reader))
 	o = msgp.AppendInt64(o, int64(z.BegunAt))
 	o = msgp.AppendUint64(o, z.Format3Fingerprint)
+	if z.Position == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Position.PipelineID)
+		o = msgp.AppendUint64(o, z.Position.Index)
+		o = msgp.AppendBool(o, z.Position.IsSpeculative)
+	}
 	return
 }
 
@@ -2211,6 +2282,59 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Position = nil
+		} else {
+			if z.Position == nil {
+				z.Position = new(PipelinePosition)
+			}
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+			for zb0007 > 0 {
+				z.Position.PipelineID, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Position", "PipelineID")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Position", "Index")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.Position.IsSpeculative, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Position", "IsSpeculative")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2232,6 +2356,11 @@ func (z *Write) Msgsize() (s int) {
 		s += z.Details.Msgsize()
 	}
 	s += msgp.BytesPrefixSize + len(z.HotBody) + msgp.Uint16Size + msgp.Int64Size + msgp.Uint64Size
+	if z.Position == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	}
 	return
 }
 

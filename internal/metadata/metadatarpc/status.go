@@ -66,6 +66,8 @@ const (
 	StatusDataLost
 	// StatusNeedsSeparateQueries means that one of Request.QueryBuckets has an answer other than StatusUndecided.
 	StatusNeedsSeparateQueries
+	// StatusOutOfTurn means that the owner has not decided the write that precedes this one in its pipeline (R34).
+	StatusOutOfTurn
 )
 
 var refusalErrors = [...]error{

@@ -45,6 +45,12 @@ type bufferedBody interface {
 	ReadBuffered() ([]byte, error)
 }
 
+// isSuperseded reports whether body says that the write which replaces it has arrived. Thousands of those a second would flush the cache.
+func isSuperseded(body io.Reader) bool {
+	pipelined, isPipelined := body.(interface{ HasSuccessor() bool })
+	return isPipelined && pipelined.HasSuccessor()
+}
+
 // writeSmallBody holds memory while it reads body, so its caller must not pass a client's connection.
 func (c *Client) writeSmallBody(body io.Reader, size int, class clustermap.VolumeClass, deadline time.Duration) (pieces []object.Piece, err error) {
 	// The body's own buffer, and its share of the batch's, whose capacity is less than twice its size.
@@ -85,7 +91,7 @@ func (c *Client) writeSmallBody(body io.Reader, size int, class clustermap.Volum
 		return nil, write.err
 	}
 	piece.Volume, piece.Extent, piece.Offset = write.address.Volume, write.address.Extent, write.address.Index*record.PayloadSize+int64(write.offset)
-	if class == clustermap.ClassVolatile && c.cache.isCacheable(piece) { // The next writer of a replaced key reads it first.
+	if class == clustermap.ClassVolatile && c.cache.isCacheable(piece) && !isSuperseded(body) { // The next writer of a replaced key reads it first.
 		c.cache.addBody(piece, bytes.Clone(write.data))
 	}
 	return []object.Piece{piece}, nil
