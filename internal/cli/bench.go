@@ -154,6 +154,7 @@ func (f *benchFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.MinimumAge, "min-age", 0, "time for which the bucket of a steady run keeps every object")
 	flags.IntVar(&o.KeyCount, "keys", o.KeyCount, "number of manifests, or the bound on live objects for churn")
 	flags.BoolVar(&o.ExclusiveWriters, "one-writer-each", false, "give each manifest one writer, which needs no read before a replace")
+	flags.IntVar(&o.PipelineDepth, "pipeline-depth", 0, "replaces that each writer of the manifests workload pipelines on its connection")
 	flags.Float64Var(&o.PatchRate, "patch-rate", 0, "patches per second of one manifest beside the workload, over all clients")
 	flags.Func("patched-size", "`size` of the patched manifest (default 64KiB)", func(text string) error {
 		size, err := humanize.ParseBytes(text)

@@ -58,12 +58,14 @@ func (s manifestSource) fillBody(storage []byte, index, counter, nonce uint64) [
 	return body
 }
 
+func getManifestCounter(body []byte) uint64 { return binary.BigEndian.Uint64(body) }
+
 // parseVersion checks the response to a GET of a manifest byte for byte. scratch is reused.
 func (s manifestSource) parseVersion(index uint64, response *s3client.Response, scratch *[]byte) (manifestVersion, error) {
 	if response.Status != http.StatusOK || len(response.Body) < manifestHeaderSize {
 		return manifestVersion{}, fmt.Errorf("GET of manifest %q returned status %d and %d bytes", s.getKey(index), response.Status, len(response.Body))
 	}
-	counter := binary.BigEndian.Uint64(response.Body)
+	counter := getManifestCounter(response.Body)
 	*scratch = s.fillBody(*scratch, index, counter, binary.BigEndian.Uint64(response.Body[8:]))
 	// An opaque ETag cannot be computed from the body.
 	if !bytes.Equal(*scratch, response.Body) || !isOpaqueETag(response.ETag) && response.ETag != computeETag(response.Body) {

@@ -75,6 +75,9 @@ type Options struct {
 	// ExclusiveWriters gives each manifest one writer, which remembers the ETag instead of reading it.
 	ExclusiveWriters bool    `json:"exclusive_writers"`
 	ZipfExponent     float64 `json:"zipf_exponent"`
+	// PipelineDepth, if positive, makes each writer of the manifests workload a publisher with that many replaces in flight.
+	// There is one for each manifest under ExclusiveWriters, and otherwise Concurrency of them. They share Rate, if it is set.
+	PipelineDepth int `json:"pipeline_depth,omitempty"`
 	// PatchRate is the mean number of patches per second, over all clients, that an open loop sends beside the workload.
 	PatchRate float64 `json:"patch_rate"`
 	// PatchedBytes is the size of the patched manifest.
@@ -146,14 +149,15 @@ func (o *Options) validate() error {
 		return fmt.Errorf("workload %s requires a prefill or the objects of an earlier run", o.Workload)
 	case o.Workload == WorkloadSteady && o.MinimumAge <= 0:
 		return errors.New("workload steady requires a minimum age: the time for which the bucket keeps every object")
-	case o.ExclusiveWriters && (o.Workload != WorkloadManifests || len(o.getPhases()) > 0 || o.KeyCount < o.ClientCount):
-		return errors.New("exclusive writers require the manifests workload, a closed loop and at least one key for each client")
+	case o.ExclusiveWriters && (o.Workload != WorkloadManifests || len(o.getPhases()) > 0 && o.PipelineDepth == 0 || o.KeyCount < o.ClientCount):
+		return errors.New("exclusive writers require the manifests workload, a closed loop or pipelining, and at least one key for each client")
 	case o.Interval < 10*time.Millisecond || o.Warmup < 0 || o.MaximumSendDelay <= 0:
 		return fmt.Errorf("interval %v must be at least 10ms, warm-up %v non-negative and maximum send delay %v positive", o.Interval, o.Warmup, o.MaximumSendDelay)
 	case !(o.ZipfExponent > 1):
 		return fmt.Errorf("zipf exponent %v must exceed 1", o.ZipfExponent)
 	}
 	return cmp.Or(
+		o.validatePipelining(),
 		checkRange("client count", o.ClientCount, 1, maximumClientCount),
 		checkRange("client index", o.ClientIndex, 0, o.ClientCount-1),
 		checkRange("rate", o.Rate, 0, math.MaxInt32),

@@ -174,10 +174,10 @@ func (r *run) measureLoad(startTime time.Time) *Report {
 			r.runOpenLoop([]Phase{{Rate: r.options.PatchRate, Duration: r.options.Duration}}, r.patched.runOperation, startTime)
 		})
 	}
-	if phases := r.options.getPhases(); len(phases) > 0 {
+	if phases := r.options.getPhases(); len(phases) > 0 && r.options.PipelineDepth == 0 {
 		r.runOpenLoop(phases, (*worker).runOperation, startTime)
 	} else {
-		r.runClosedLoop(windowEnd)
+		r.runWorkers(startTime, windowEnd)
 	}
 	patchLoop.Wait()
 	if !r.stopped.Load() {
@@ -190,7 +190,8 @@ func (r *run) measureLoad(startTime time.Time) *Report {
 	return report
 }
 
-func (r *run) runClosedLoop(endTime time.Time) {
+// runWorkers runs a closed loop, or the publishers of Options.PipelineDepth.
+func (r *run) runWorkers(startTime, endTime time.Time) {
 	workerCount := r.options.Concurrency
 	if r.options.ExclusiveWriters {
 		workerCount = int(r.options.getShare(uint64(r.options.KeyCount)))
@@ -200,6 +201,10 @@ func (r *run) runClosedLoop(endTime time.Time) {
 		group.Go(func() {
 			w := newWorker(r)
 			w.exclusiveIndex = uint64(workerIndex*r.options.ClientCount + r.options.ClientIndex)
+			if r.options.PipelineDepth > 0 {
+				w.runPublisher(workerCount, startTime, endTime)
+				return
+			}
 			for !r.stopped.Load() && time.Now().Before(endTime) {
 				w.runOperation()
 			}

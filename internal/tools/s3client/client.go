@@ -208,10 +208,7 @@ func (c *Client) sendAttempt(target *endpoint, request *Request, payloadHash []b
 		return err
 	}
 	connection.head = c.appendHead(connection.head[:0], target.host, request, payloadHash, now)
-	isReusable, err := connection.exchangeMessages(request.Body, request.Method == http.MethodHead, deadline, response)
-	if err == nil && request.ResponseHeaderName != "" {
-		response.HeaderValue = string(connection.response.Header.Peek(request.ResponseHeaderName))
-	}
+	isReusable, err := connection.exchangeMessages(request, deadline, response)
 	if isReusable {
 		target.releaseConnection(connection, now)
 	} else {

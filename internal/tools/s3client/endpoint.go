@@ -121,22 +121,30 @@ func (e *endpoint) closeIdleConnections() {
 	}
 }
 
-// exchangeMessages sends c.head and body with one system call, and reads the response.
-func (c *connection) exchangeMessages(body []byte, isHead bool, deadline time.Time, response *Response) (isReusable bool, err error) {
+// exchangeMessages sends c.head and the body of request with one system call, and reads the response.
+func (c *connection) exchangeMessages(request *Request, deadline time.Time, response *Response) (isReusable bool, err error) {
 	if err := c.socket.SetDeadline(deadline); err != nil {
 		return false, err
 	}
 	// A server may answer and close before it has read the body, so a write error is not final.
-	_, writeError := (&net.Buffers{c.head, body}).WriteTo(c.socket)
-	c.response.SkipBody, c.response.KeepBodyBuffer = isHead, true
+	_, writeError := (&net.Buffers{c.head, request.Body}).WriteTo(c.socket)
+	err = c.readResponse(request, response)
+	return err == nil && writeError == nil && !c.response.ConnectionClose(), err
+}
+
+func (c *connection) readResponse(request *Request, response *Response) error {
+	c.response.SkipBody, c.response.KeepBodyBuffer = request.Method == fasthttp.MethodHead, true
 	c.response.SwapBody(response.Body[:0])
-	err = c.response.ReadLimitBody(c.reader, maximumResponseSize)
+	err := c.response.ReadLimitBody(c.reader, maximumResponseSize)
 	response.Body = c.response.SwapBody(nil)
 	if err != nil {
-		return false, err
+		return err
 	}
 	response.Status = c.response.StatusCode()
 	response.ETag = strings.Trim(string(c.response.Header.Peek(fasthttp.HeaderETag)), `"`)
 	response.ContentLength = c.response.Header.ContentLength()
-	return writeError == nil && !c.response.ConnectionClose(), nil
+	if request.ResponseHeaderName != "" {
+		response.HeaderValue = string(c.response.Header.Peek(request.ResponseHeaderName))
+	}
+	return nil
 }

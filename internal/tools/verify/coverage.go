@@ -18,13 +18,15 @@ const (
 	FeatureBatchDelete Feature = "delete-objects"
 	// FeaturePatch is PATCH, which S3 does not have.
 	FeaturePatch Feature = "patch"
+	// FeaturePipelining is several requests in flight on one HTTP/1.1 connection.
+	FeaturePipelining Feature = "pipelining"
 	// FeatureLimits is keys and metadata of the maximum size.
 	FeatureLimits Feature = "limits"
 )
 
 // ListFeatures returns every feature.
 func ListFeatures() []Feature {
-	return []Feature{FeatureCopy, FeatureSelfCopy, FeatureMultipart, FeatureBatchDelete, FeaturePatch, FeatureLimits}
+	return []Feature{FeatureCopy, FeatureSelfCopy, FeatureMultipart, FeatureBatchDelete, FeaturePatch, FeaturePipelining, FeatureLimits}
 }
 
 func (o *Options) isEnabled(feature Feature) bool {
@@ -69,6 +71,9 @@ func listUntestedWrites(operations []history.Operation) []string {
 	checkCondition(history.APIPatchObject, history.KindPatch, "a condition")
 	if !isObserved[observation{history.APICopyObject, history.KindSelfCopy, history.OutcomeSuccess}] {
 		untested = append(untested, "a copy of a key onto itself")
+	}
+	if !slices.ContainsFunc(operations, isPipelinedReplace) {
+		untested = append(untested, "pipelined replaces")
 	}
 	if !hasLongKey {
 		untested = append(untested, "keys and metadata of the maximum size")

@@ -78,6 +78,8 @@ type client struct {
 	etags map[string]string
 	// lastElement is the last element that the client saw in its group's document.
 	lastElement string
+	// chainKeyNumber selects the key of sendChain. It grows whenever a write of that key may still be in flight.
+	chainKeyNumber int
 	// replays holds earlier writes. Higher indexes are replaced less often, so ages vary widely.
 	replays [replayCount]*request
 }
@@ -93,6 +95,9 @@ func (c *client) runSteps(ctx context.Context) {
 		nextStep := time.After(time.Duration(rand.ExpFloat64() * meanGap))
 		if rand.IntN(5) == 0 {
 			c.mutateDocument()
+		}
+		if rand.IntN(25) == 0 {
+			c.sendChain()
 		}
 		switch choice := rand.IntN(100); {
 		case choice < 15:
