@@ -12,6 +12,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Peer health, resends and the relay](peer-health.md)
 - [Distributing the cluster map](map-distribution.md)
 - [Liveness in a cluster of 1,000 processes](large-clusters.md)
+- [The takeover after an election in a large cluster](takeover-after-election.md)
 - [Administrative changes](administrative-changes.md)
 
 ## Backend

@@ -69,6 +69,9 @@ type term struct {
 
 	// clusterTimeAt is the local time that the map's ClusterTime accounts for. Only the commit goroutine uses it.
 	clusterTimeAt time.Duration
+	// takeoverDeadline is when startPeriodicWork stops waiting for the takeover from members that had failed before the
+	// election. It is 0 once that has run, and in a small cluster. Only the commit goroutine uses it.
+	takeoverDeadline time.Duration
 
 	mutex sync.Mutex
 	queue []*submission
@@ -119,7 +122,18 @@ func (t *term) commitFirstMap(known *clustermap.Map) error {
 	}
 	t.ownership.followsResignation = draft.Controller == 0 && t.writer.GetBase().Version > 0 || t.detector.getHealth(draft.Controller).isPartitioned()
 	draft.Controller = t.self
+	hasFailed := func(member clustermap.Member) bool { return t.detector.getHealth(member.Incarnation).isFailed() }
+	if len(draft.Members)+len(draft.StorageServers) > controllerrpc.MaxFanOut && slices.ContainsFunc(draft.Members, hasFailed) {
+		t.takeoverDeadline = t.runtime.Now() + t.options.getCallTimeout()
+	}
 	return t.commitDraft(draft)
+}
+
+// isTakingOver reports whether this process still has to seal a member or to open a shard.
+func (t *term) isTakingOver() bool {
+	return len(t.ownership.sealing) > 0 || slices.ContainsFunc(t.getMap().Shards, func(shard clustermap.Shard) bool {
+		return shard.Owner == t.self && shard.Source.Kind != clustermap.SourceOpened
+	})
 }
 
 // getMap returns the last map that this term has published.
@@ -129,10 +143,9 @@ func (t *term) getMap() *clustermap.Map { return t.published.Load() }
 func (t *term) runUntilEnd(parent context.Context) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	t.runtime.Go(func() { t.storage.runRounds(ctx) })
-	sched.RunPeriodically(ctx, t.runtime, t.options.MaintenanceInterval, t.deleteGarbage)
-	t.startLogCollection(ctx)
-	(&weightManager{maps: t, endpoint: t.dependencies.Endpoint, options: t.options}).startPolls(ctx)
+	if t.takeoverDeadline == 0 {
+		t.startPeriodicWork(ctx)
+	}
 	for _, member := range t.getMap().Members {
 		if member.Name == t.dependencies.Node.Name && member.Incarnation != t.self {
 			t.ownership.startSeal(member, "a new incarnation has the same name")
@@ -141,11 +154,24 @@ func (t *term) runUntilEnd(parent context.Context) error {
 	var err error
 	for err == nil {
 		if err = ctx.Err(); err == nil {
-			err = t.commitRound()
+			err = t.commitRound(ctx)
 		}
 	}
 	t.finishSubmissions(t.takeQueue(true), controllerrpc.ErrNotController)
 	return err
+}
+
+// startPeriodicWork announces the term and starts its polls. In a large cluster, that causes hundreds of messages at once, and
+// each of the sequential calls of a takeover would wait behind them. See journal/takeover-after-election.md.
+func (t *term) startPeriodicWork(ctx context.Context) {
+	if t.takeoverDeadline != 0 && t.announcer.previous == nil {
+		t.announcer.announceMap(t.getMap())
+	}
+	t.takeoverDeadline = 0
+	t.runtime.Go(func() { t.storage.runRounds(ctx) })
+	sched.RunPeriodically(ctx, t.runtime, t.options.MaintenanceInterval, t.deleteGarbage)
+	t.startLogCollection(ctx)
+	(&weightManager{maps: t, endpoint: t.dependencies.Endpoint, options: t.options}).startPolls(ctx)
 }
 
 func (t *term) hasEnded() bool {
@@ -163,7 +189,7 @@ func (t *term) takeQueue(end bool) []*submission {
 }
 
 // commitRound commits one map if any is needed, and then waits for more work.
-func (t *term) commitRound() error {
+func (t *term) commitRound(ctx context.Context) error {
 	if t.detector.getSelf() != t.self {
 		return errSelfFenced
 	}
@@ -205,15 +231,25 @@ func (t *term) commitRound() error {
 		}
 	}
 	t.changes.startBucketDeletions()
-	if needed {
+	if t.takeoverDeadline != 0 && (!t.isTakingOver() || t.runtime.Now() >= t.takeoverDeadline) {
+		t.startPeriodicWork(ctx)
+	}
+	t.waitForNextRound(needed)
+	return nil
+}
+
+func (t *term) waitForNextRound(hasCommitted bool) {
+	if hasCommitted {
 		t.runtime.Sleep(minCommitInterval)
 	}
 	timeout := t.options.getTickInterval()
 	if remaining := t.ownership.assignAt - t.runtime.Now(); remaining > -minCommitInterval*2 {
 		timeout = min(timeout, max(remaining, minCommitInterval))
 	}
+	if t.takeoverDeadline != 0 {
+		timeout = min(timeout, max(t.takeoverDeadline-t.runtime.Now(), minCommitInterval))
+	}
 	t.wake.Wait(timeout)
-	return nil
 }
 
 func (t *term) finishSubmissions(submissions []*submission, err error) {
@@ -253,11 +289,12 @@ func (t *term) commitDraft(draft *clustermap.Draft) error {
 	if err := t.writer.Commit(next); err != nil {
 		return err
 	}
+	isAnnouncementDeferred := t.getMap() == nil && t.takeoverDeadline != 0
 	t.discountCommitDelay(next)
 	t.published.Store(next)
 	t.counters.commitCount.Add(1)
 	t.committed.Broadcast()
-	if draft.IsChanged() {
+	if draft.IsChanged() && !isAnnouncementDeferred {
 		t.announcer.announceMap(next)
 		t.storage.wakeRound.Notify()
 	}
