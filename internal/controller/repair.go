@@ -228,8 +228,8 @@ func (r *repairer) startCopy(ctx context.Context, current *clustermap.Map, move 
 // runCopy polls the target until the copy is done or fails.
 func (r *repairer) runCopy(ctx context.Context, job *copyJob) error {
 	request := &storagerpc.CopyRequest{Volume: job.volume.ID, MapVersion: job.mapVersion, ChangedAt: job.volume.ChangedAt, Source: job.source, IsRepair: job.reason.isRepair()}
-	failureCount := 0
-	for delay := minRoundInterval; ctx.Err() == nil; delay = min(2*delay, storagePollInterval) {
+	backoff, failureCount := sched.Backoff{MinDelay: minRoundInterval, MaxDelay: storagePollInterval}, 0
+	for pollCount := 0; ctx.Err() == nil; pollCount++ {
 		reply, err := storagerpc.Copy.Call(r.endpoint, job.target.GetPeer(), r.options.StorageTimeout, request)
 		switch {
 		case err == nil && reply.Partial && job.reason < moveForUnrepairableReplica:
@@ -244,7 +244,7 @@ func (r *repairer) runCopy(ctx context.Context, job *copyJob) error {
 		default:
 			return err
 		}
-		r.endpoint.Runtime.Sleep(delay)
+		backoff.Sleep(r.endpoint.Runtime, pollCount)
 	}
 	return nil
 }

@@ -61,8 +61,13 @@ func TestUploadsAreRefusedOrFinishAtAnyBandwidth(t *testing.T) {
 }
 
 // The first chunks, which are sent without permits, wait up to 19 s for the disks.
+func TestFirstChunksOutlastALongQueueOfTheDisks(t *testing.T) {
+	require.NoError(t, uploadToSlowDisks(t, 700*time.Millisecond))
+}
+
+// The first chunks wait up to 40 s, and those with permits wait behind them for longer than OperationTimeout.
 func TestFirstChunksOutlastAnyQueueOfTheDisks(t *testing.T) {
-	knownissue.Check(t, 45, uploadToSlowDisks(t, 700*time.Millisecond))
+	knownissue.Check(t, 45, uploadToSlowDisks(t, 1500*time.Millisecond))
 }
 
 // uploadToSlowDisks sends one upload through each gateway to disks whose writes take writeTime. It returns an error if one times out.
@@ -287,19 +292,46 @@ func (f *storageFixture) downloadObject(gatewayIndex, objectIndex int) error {
 	return getError(io.Copy(io.Discard, reader))
 }
 
-// Two of six servers are healthy and share a volume. The others' links carry 4 Mbit/s.
-func TestUploadsLeaveTheSlowLinksOfMostServers(t *testing.T) {
-	const serverCount, slowCount, uploadCount = 6, 4, 8
-	t.Parallel()
-	var violation error
-	extenttest.Run(t, 1, serverCount, func(c *extenttest.Cluster) {
+// uploadBesideSlowLinks limits the links of four of six servers to 4 Mbit/s. Each server shares a volume with the next one.
+// It returns an error unless the uploads of eight gateways succeed within maxHoldTime.
+func uploadBesideSlowLinks(t *testing.T, seed uint64, slowIndexes ...int) (violation error) {
+	const serverCount, uploadCount = 6, 8
+	extenttest.Run(t, seed, serverCount, func(c *extenttest.Cluster) {
 		f := newStorageFixture(t, c, uploadCount)
-		for _, server := range c.Servers[:slowCount] {
-			f.DegradeLinks(simulator.Degradation{Destination: server.Name, ByteCost: 2 * time.Microsecond})
+		for _, index := range slowIndexes {
+			f.DegradeLinks(simulator.Degradation{Destination: c.Servers[index].Name, ByteCost: 2 * time.Microsecond})
 		}
 		if counts := f.uploadConcurrently(uploadCount, 2000<<10); counts.succeededCount < uploadCount || counts.longest > maxHoldTime {
 			violation = fmt.Errorf("expected %d uploads to succeed within %v: %+v", uploadCount, maxHoldTime, counts)
 		}
 	})
-	knownissue.Check(t, 395, violation)
+	return violation
+}
+
+func TestUploadsLeaveTheSlowLinksOfMostServers(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		require.NoError(t, uploadBesideSlowLinks(t, seed, 0, 1, 2, 3), "seed=%d", seed)
+	}
+}
+
+// No open volume is on the two healthy servers, and nothing asks the controller for one.
+func TestUploadsUseHealthyServersThatShareNoVolume(t *testing.T) {
+	t.Parallel()
+	knownissue.Check(t, 395, uploadBesideSlowLinks(t, 1, 0, 1, 3, 4))
+}
+
+// The other four servers are idle, and a chunk takes several seconds.
+func TestChunksOnTheGatewaysOwnSlowLinkAreNotRepeated(t *testing.T) {
+	t.Parallel()
+	for _, maxPacketWait := range []time.Duration{0, 200 * time.Millisecond} {
+		extenttest.Run(t, 1, 6, func(c *extenttest.Cluster) {
+			f := newStorageFixture(t, c, 1)
+			f.DegradeLinks(simulator.Degradation{Source: c.Gateway.GetName(), ByteCost: 800 * time.Nanosecond, MaxPacketWait: maxPacketWait})
+			for range 5 {
+				require.Equal(t, 1, f.uploadConcurrently(1, 1000<<10).succeededCount)
+			}
+			require.Zero(t, f.clients[0].GetStatistics().AppendRetryCount, "max_packet_wait=%v", maxPacketWait)
+		})
+	}
 }

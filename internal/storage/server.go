@@ -73,6 +73,10 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 	storagerpc.ReleasePermit.HandleInline(endpoint, permits.handleRelease)
 	storagerpc.GetStatus.HandleInline(endpoint, s.handleGetStatus)
 	storagerpc.RenewReadLeases.HandleInline(endpoint, table.handleRenewReadLeases)
+	storagerpc.ProbeLink.HandleInline(endpoint, func(request *storagerpc.LinkProbe, respond func(*rpc.Empty, error)) {
+		request.Data.Release()
+		respond(&rpc.Empty{}, nil)
+	})
 	storagerpc.ProbeDisk.Handle(endpoint, prober.handleProbeDisk)
 	storagerpc.ListVolumes.Handle(endpoint, func(*rpc.Empty) (*storagerpc.VolumeList, error) {
 		ids, err := dependencies.Disk.ListVolumes()

@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	minTaskRetryDelay  = 100 * time.Millisecond
 	maxTaskRetryDelay  = 3 * time.Second
 	failuresPerWarning = 20
 )
+
+var taskRetryBackoff = sched.Backoff{MinDelay: 100 * time.Millisecond, MaxDelay: maxTaskRetryDelay}
 
 // errLocalFault marks the error of a task that this server's disk has caused, and not a peer.
 var errLocalFault = errors.New("local disk")
@@ -74,7 +75,7 @@ func (r *taskRunner) startTask(v *volume, started task) {
 		if err == nil {
 			v.failureCount = 0
 		} else {
-			v.retryAt = r.runtime.Now() + min(minTaskRetryDelay<<min(v.failureCount, 16), maxTaskRetryDelay)
+			v.retryAt = r.runtime.Now() + taskRetryBackoff.GetDelay(v.failureCount)
 			v.failureCount++
 			level := slog.LevelDebug
 			if v.failureCount%failuresPerWarning == 0 {

@@ -57,6 +57,27 @@ The noise exceeds the differences. No answer was wrong. The failures that were i
 Even with it, a gateway whose only chunks were on two slow servers had no such evidence, and repeated them after 10 s on a random volume.
 A prototype that needed no evidence passed it in all eight seeds, and none of 138 real uploads failed. It was not kept: by reading, a gateway whose own link is slow would send each chunk up to five times to a large cluster.
 
-**Left to try.** The evidence could scale each latency to a full chunk. Gateways could learn the servers' latencies from each other, or from small probes. The controller could open a volume on two fast servers that share none. None of these was built.
+**Left to try.** The evidence could scale each latency to a full chunk. Gateways could learn the servers' latencies from each other, or from small probes. The controller could open a volume on two fast servers that share none.
 
-**Test.** `TestUploadsLeaveTheSlowLinksOfMostServers` is expected to fail.
+## Probes of the links
+
+A gateway whose chunk is on a slow link now sends 16 KiB to up to six other servers, and moves the chunk only to a volume whose servers have all answered fast enough.
+Without a fast server in the attempt itself, that means a rate at which all of the gateway's pending chunks would have been sent twice by now, which its own slow link cannot show. This replaces the blind repeat after 10 s.
+
+Real processes as above, for 30 s, with up to seven clusters on a busy machine. A run is clean if no upload fails.
+
+| Build | Clean runs | Slowest upload of each clean run |
+|---|---|---|
+| Before | 0 of 4 | |
+| The [attempt runner](../attempt-runner.md) alone | 0 of 2 | |
+| Probes, only for a chunk that has no fast server | 6 of 9 | 3 to 26 s |
+| Probes also choose the volume of a failover | 3 of 7 | 3 to 12 s |
+| **And a chunk on a slow link never moves without them** | 16 of 24 | 2 to 14 s |
+
+The differences between the last three rows are within the noise. The last is the simplest rule, and a trace of the others showed failovers that paired a fast server with one slow server after another.
+In seven of the last row's eight other runs, all eight gateways failed together, from the start or once about one volume's capacity was stored. The two healthy servers presumably shared no open volume then, which was not checked.
+
+**Cost.** With a gateway's own link at 40 and 6 Mbit/s, the goodput was 17.4 to 19.6 and 2.6 to 2.7 Mbit/s, against 19.2 to 19.7 and 0.4 to 2.7. With all six links at 10 Mbit/s and 12 gateways, it was 11.4 to 19.4 Mbit/s in eight runs with probes, and 12.4 to 18.1 in six without.
+With one slow link of six, the slowest upload took 0.45 s in both.
+
+**What remains.** Nothing opens a volume on two fast servers that share none. `TestUploadsUseHealthyServersThatShareNoVolume` is expected to fail, and `TestUploadsLeaveTheSlowLinksOfMostServers` passes.

@@ -185,3 +185,11 @@ The last row is a deadlock, by reading: the long chunk waits without a timeout f
 
 **Left to try.** No idea is known that makes no case worse. The long second chunk with a check of the window's size remains a trade, and why it failed more uploads at 25 Mbit/s was not traced.
 It also does nothing for bodies of up to 1 MiB, for downloads, or for a gateway that is already busy.
+
+## One deadline for all attempts
+
+Since the [attempt runner](../attempt-runner.md), the queue reports of every attempt extend an upload's deadline, and not only those of its first two. With simulated serial writes of 700 ms, no upload timed out in 12 seeds, against 3 to 8 of 40 in each.
+Most of those are now refused instead, and 11 to 13 are stored, against 9 to 13. `TestFirstChunksOutlastAnyQueueOfTheDisks` now uses 1.5 s, where 6 to 9 still time out.
+Real throttled disks were not measured again. They complete no write for a long time, so they send no report.
+
+A trace of a gateway whose own link has 4 Mbit/s showed why single uploads fail there. The link's queue delays the probes of health by over half a second, so working servers count as silent, and each failover adds a chunk to that queue.

@@ -136,7 +136,7 @@ func listDataMutants() []mutant {
 		newMutant(17, "a gateway erases a body after an unknown outcome", "gateway/commit.go",
 			"		reply, err := g.sendWrite(write)\n",
 			"		reply, err := g.sendWrite(write)\n		if err != nil { g.data.(interface{ Erase([]object.Piece) }).Erase(write.Object.Pieces) }\n").
-			addEdit("storage/extent/upload.go", "// copyPayloads releases source.", `func (c *Client) Erase(pieces []object.Piece) {
+			addEdit("storage/extent/upload.go", "// sendAttempt must be called without a.mutex.", `func (c *Client) Erase(pieces []object.Piece) {
 	for _, piece := range pieces {
 		address := record.Address{Volume: piece.Volume, Extent: piece.Extent, Index: piece.Offset / record.PayloadSize}
 		zeros := buffer.Wrap(make([]byte, record.Size))
@@ -147,7 +147,8 @@ func listDataMutants() []mutant {
 			}
 		}
 	}
-}`).
+}
+//`).
 			setTest(simulationPackage, "TestBodySurvivesAnUnknownOutcome"),
 		newMutant(18, "a restarted storage server trusts its disk", "storage/table.go", "firstNewVolumeID = self.FirstVolumeID", "firstNewVolumeID = 0").
 			setTest("internal/storage", "TestRestartSealsBothReplicasAndCatchesUp"),
@@ -157,7 +158,7 @@ func listDataMutants() []mutant {
 			setTest("internal/storage", "TestSealWaitsForAppendsInProgress"),
 		newMutant(18, "a replica accepts appends after its partner has sealed it", "storage/catchup.go", "		v.stopAppends()\n", "").
 			setTest("internal/storage", "TestRestartSealsBothReplicasAndCatchesUp"),
-		newMutant(18, "one synced copy acknowledges an append", "storage/extent/upload.go", "!answered.failed && !answered.hasPendingCall()", "!answered.failed"),
+		newMutant(18, "one synced copy acknowledges an append", "storage/extent/transfer.go", "!a.hasFailed && a.findPendingCall() == nil", "!a.hasFailed"),
 		newMutant(19, "an owner accepts pointers into a condemned volume", "metadata/write.go",
 			"volume == nil || volume.State == clustermap.VolumeCondemned", "volume == nil").
 			setTest("internal/gateway", "TestBodyInCondemnedVolumeIsUploadedAgain"),

@@ -3,8 +3,8 @@ package mutants
 // Each of these mutants is correct for a volume of two replicas.
 func init() {
 	registerMutants(
-		newMutant(18, "two of three replicas acknowledge an append", "storage/extent/upload.go",
-			"slices.Contains(a.pending[:], true)", "slices.Contains(a.pending[:2], true)").
+		newMutant(18, "two of three replicas acknowledge an append", "storage/extent/transfer.go",
+			"if a.calls[index].isPending() {", "if index < 2 && a.calls[index].isPending() {").
 			setTest("internal/storage/extent", "TestWriteWaitsForTheSlowestOfThreeReplicas"),
 		newMutant(18, "a catch-up reads only one other replica", "storage/table.go",
 			"append(v.entry.ListServers(), ", "append(v.entry.ListServers()[:2:2], ").

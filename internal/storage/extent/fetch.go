@@ -22,31 +22,31 @@ import (
 // errOneReplicaDeleted is the ErrGone of a leased volume whose other replica has failed with an error that may be temporary.
 var errOneReplicaDeleted = fmt.Errorf("%w, and one of its replicas is deleted", ErrGone)
 
-// fetch reads one run of records from any replica. The caller that waits for it also sends its hedge.
+// readRetryBackoff separates the rounds of a fetch, from the second on.
+var readRetryBackoff = sched.Backoff{MinDelay: retryInterval, MaxDelay: 4 * retryInterval}
+
+// fetch is the transfer that reads one run of records from any replica. Each round makes up to one attempt for each
+// replica. The caller that waits for it also starts the attempts after the first.
 type fetch struct {
+	transfer
 	reader   *replicaReader
 	request  storagerpc.ReadRequest
 	answered sched.Signal
-	// receivers holds receiveReply for each index, bound once.
+	// receivers holds the function that takes the reply for each index of calls, bound once.
 	receivers [clustermap.MaxReplicaCount]func(*storagerpc.ReadReply, error)
-	// servers holds serverCount replicas, in order of preference. The first sentCount have been called, at sentAt.
-	servers                [clustermap.MaxReplicaCount]*peer
-	serverCount, sentCount int
-	// replicaCount also counts the replicas whose servers have left the cluster.
-	replicaCount int
-	sentAt       [clustermap.MaxReplicaCount]time.Duration
-	// deadline shortens the timeouts of the calls. It is sched.Forever unless the fetch is a repeat.
-	deadline time.Duration
+	// servers holds serverCount replicas, in order of preference. replicaCount also counts those whose servers have left the cluster.
+	servers                   [clustermap.MaxReplicaCount]*peer
+	serverCount, replicaCount int
 
-	// mutex guards the remaining fields.
-	mutex        sync.Mutex
+	// ownMutex is transfer.mutex, and guards the remaining fields.
+	ownMutex sync.Mutex
+	// The first history.count of attempts belong to this round. Each has the call and the server with its index.
+	attempts [clustermap.MaxReplicaCount]attempt
+	calls    [clustermap.MaxReplicaCount]call
+	// pendingCount and errs are those of this round.
 	pendingCount int
 	errs         []error
 	records      *buffer.Buffer
-	// permitWaits is how long each call has waited for its permit.
-	permitWaits [clustermap.MaxReplicaCount]time.Duration
-	// permit, if set, is held until the first reply.
-	permit *flow.Permit
 }
 
 // replicaReader runs fetches: it finds the replicas of a volume, and reads from the better one first.
@@ -95,34 +95,41 @@ func (r *replicaReader) findReplicas(id clustermap.VolumeID, refresh bool) (repl
 	return findServers(current, volume), nil
 }
 
-// startFetch sends request to the preferred replica.
-func (r *replicaReader) startFetch(request storagerpc.ReadRequest, refresh bool) (*fetch, error) {
-	return r.startLimitedFetch(request, refresh, nil, sched.Forever)
+func newFetch(reader *replicaReader) *fetch {
+	f := &fetch{reader: reader, answered: reader.runtime.NewSignal()}
+	for index := range f.receivers {
+		f.receivers[index] = func(reply *storagerpc.ReadReply, err error) { f.receiveReply(&f.calls[index], reply, err) }
+	}
+	return f
 }
 
-// startLimitedFetch is startFetch for a step of a transfer. It takes over permit, which may be nil.
-func (r *replicaReader) startLimitedFetch(request storagerpc.ReadRequest, refresh bool, permit *flow.Permit, deadline time.Duration) (*fetch, error) {
-	replicas, err := r.findReplicas(request.Address.Volume, refresh)
-	if err != nil || replicas == (replicaServers{count: replicas.count}) {
-		permit.Suspend()
-	}
+// startFetch sends request to the preferred replica. It takes over gatePermit, which may be nil, and holds it until the first reply.
+func (r *replicaReader) startFetch(request storagerpc.ReadRequest, gatePermit *flow.Permit) (*fetch, error) {
+	replicas, err := r.findReplicas(request.Address.Volume, false)
 	if err != nil {
+		gatePermit.Suspend()
 		return nil, err
 	}
 	f, _ := r.fetchPool.Get().(*fetch)
 	if f == nil {
-		f = &fetch{reader: r, answered: r.runtime.NewSignal()}
-		for index := range f.receivers {
-			f.receivers[index] = func(reply *storagerpc.ReadReply, err error) { f.receiveReply(index, reply, err) }
-		}
+		f = newFetch(r)
 	}
-	f.mutex.Lock() // A report of progress may follow the last reply of f's previous use.
-	f.request, f.serverCount, f.sentCount, f.records, f.permit, f.deadline = request, 0, 0, nil, permit, deadline
-	f.mutex.Unlock()
-	random, now := r.runtime.Random(), r.runtime.Now()
-	f.replicaCount = replicas.count
+	now := r.runtime.Now()
+	f.request, f.records = request, nil
+	f.transfer = transfer{
+		permits: &r.permits, recordCount: request.RecordCount, isLarge: isLargeTransfer(request.RecordCount), gatePermit: gatePermit,
+		mutex: &f.ownMutex, deadline: newProgressDeadline(now, r.options.OperationTimeout),
+	}
+	f.startRound(&replicas, now)
+	return f, nil
+}
+
+// startRound orders replicas, and calls the first. No call of f may be pending.
+func (f *fetch) startRound(replicas *replicaServers, now time.Duration) {
+	r, firstIndex := f.reader, int(uint32(f.reader.runtime.Random()))
+	f.serverCount, f.replicaCount = 0, replicas.count
 	for offset := range replicas.count {
-		if replica := replicas.servers[(int(uint32(random))+offset)%replicas.count]; replica != nil {
+		if replica := replicas.servers[(firstIndex+offset)%replicas.count]; replica != nil {
 			f.servers[f.serverCount] = r.peers.getPeer(replica)
 			f.serverCount++
 		}
@@ -131,8 +138,14 @@ func (r *replicaReader) startLimitedFetch(request storagerpc.ReadRequest, refres
 	if f.serverCount > 0 && !f.servers[0].health.IsReachable() {
 		r.outageUntil.Store(int64(now + r.options.OperationTimeout))
 	}
-	f.sendRead(now)
-	return f, nil
+	f.mutex.Lock()
+	f.history, f.errs = attemptHistory{firstAt: now}, nil
+	if f.serverCount == 0 {
+		f.mutex.Unlock()
+		f.gatePermit.Suspend()
+		return
+	}
+	f.callNextReplicaAndUnlock(now)
 }
 
 // IsReachable returns false if all replicas of one of pieces are known to be unreachable.
@@ -157,104 +170,66 @@ func (c *Client) IsReachable(pieces []object.Piece) bool {
 
 func (f *fetch) getLane() rpc.Lane { return selectLane(f.request.RecordCount) }
 
-// sendRead sends the request to the next replica, if there is one.
-func (f *fetch) sendRead(now time.Duration) {
-	index := f.sentCount
-	if index == f.serverCount {
-		return
-	}
-	f.mutex.Lock()
-	f.sentCount, f.pendingCount, f.sentAt[index], f.permitWaits[index] = index+1, f.pendingCount+1, now, 0
+// callNextReplicaAndUnlock requires f.mutex.
+func (f *fetch) callNextReplicaAndUnlock(now time.Duration) {
+	r, index := f.reader, f.history.count
+	started := &f.attempts[index]
+	f.startAttempt(started, f, f.calls[index:], f.servers[index:index+1], now)
+	started.callTimeout = min(r.latencies[f.getLane()].getCallTimeout(r.options), max(f.deadline.expiry-now, minStallDuration))
+	f.pendingCount++
 	f.mutex.Unlock()
-	if f.reader.readCount.Add(1); index > 0 {
-		f.reader.retryCount.Add(1)
+	if r.readCount.Add(1); index > 0 {
+		r.retryCount.Add(1)
 	}
-	timeout := min(f.reader.latencies[f.getLane()].getCallTimeout(f.reader.options), max(f.deadline-now, minStallDuration))
-	if f.reader.permits.isRequired(f.servers[index], f.request.RecordCount, now) {
-		f.sendReadWithPermit(index, timeout)
-	} else {
-		f.callServer(index, timeout, f.receivers[index])
-	}
+	started.sendCalls()
 }
 
-// callServer sends the request to the server with index. A large read does not time out while its reply arrives.
-func (f *fetch) callServer(index int, timeout time.Duration, done func(*storagerpc.ReadReply, error)) {
-	method := storagerpc.Read.WithLane(f.getLane())
-	if isLargeTransfer(f.request.RecordCount) && f.permit != nil {
-		reportProgress := f.reader.permits.newProgressReporter(f.servers[index], f.permit)
-		method = method.WithProgress(func() {
-			if f.needsRecords() { // Otherwise the other replica has answered sooner, and so is not saturated.
-				reportProgress()
-			}
-		})
+func (f *fetch) sendRequest(sent *call, onProgress func()) {
+	method, index := storagerpc.Read.WithLane(f.getLane()).WithProgress(onProgress), 0
+	for sent != &f.calls[index] {
+		index++
 	}
-	method.Send(f.reader.endpoint, f.servers[index].destination, timeout, &f.request, done)
+	method.Send(f.reader.endpoint, sent.server.destination, sent.attempt.callTimeout, &f.request, f.receivers[index])
 }
 
-func (f *fetch) needsRecords() bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.records == nil
-}
+func (f *fetch) handleResult(ended *call, _ bool, err error) { f.receiveReply(ended, nil, err) }
 
-// sendReadWithPermit calls the server with index once that has granted a permit, unless the other has answered by then.
-func (f *fetch) sendReadWithPermit(index int, timeout time.Duration) {
-	f.mutex.Lock()
-	waiter := permitWaiter{recordCount: f.request.RecordCount, permit: f.permit, timeout: max(timeout, f.reader.options.OperationTimeout/2)}
-	f.mutex.Unlock()
-	waiter.keepWaiting = func(bool) bool { return f.needsRecords() }
-	waiter.done = func(release func(error), err error) {
-		f.mutex.Lock()
-		isNeeded := f.records == nil
-		if f.permitWaits[index] = f.reader.runtime.Now() - f.sentAt[index]; f.permit != nil {
-			f.permit.QueueTime = f.permitWaits[index]
-		}
-		f.mutex.Unlock()
-		if err == nil && isNeeded {
-			f.callServer(index, timeout, func(reply *storagerpc.ReadReply, err error) {
-				release(err)
-				f.receiveReply(index, reply, err)
-			})
-			return
-		}
-		if err == nil {
-			err = errSuperseded
-			release(err)
-		}
-		f.receiveReply(index, nil, err)
-	}
-	f.reader.permits.acquirePermit(f.servers[index], waiter)
-}
-
-func (f *fetch) receiveReply(index int, reply *storagerpc.ReadReply, err error) {
+func (f *fetch) receiveReply(ended *call, reply *storagerpc.ReadReply, err error) {
+	ended.releasePermit(err)
 	hasPermitWaiters := err == nil && reply.HasPermitWaiters
 	records, err := verifyReadReply(&f.request, reply, err)
 	now := f.reader.runtime.Now()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.permit.FinishStep(err)
-	switch {
-	case f.records != nil: // The other replica has answered sooner, and so is not saturated.
-	case err == nil:
-		f.reader.permits.recordSuccess(f.servers[index], f.request.RecordCount, now-f.sentAt[index], f.permitWaits[index], hasPermitWaiters, now)
-	case errors.Is(err, rpc.ErrTimeout) && isLargeTransfer(f.request.RecordCount) && isSaturated(f.servers[index], now-f.sentAt[index]):
-		f.reader.permits.recordCongestion(f.servers[index], now)
+	ended.recordResult(hasPermitWaiters, err, now)
+	if f.gatePermit != nil && !f.isFinished {
+		f.gatePermit.QueueTime = ended.attempt.getPermitWait()
+		f.gatePermit.FinishStep(err)
 	}
 	switch f.pendingCount--; {
 	case err != nil:
-		if f.errs = append(f.errs, err); errors.Is(err, rpc.ErrTimeout) {
-			f.servers[index].markFailing(now)
-		}
-	case f.records != nil:
+		f.recordError(ended, err, now)
+	case f.isFinished:
 		records.Release()
 	default:
-		f.records = records
-		f.reader.latencies[f.getLane()].addSample(now - f.sentAt[index])
-		if index > 0 && len(f.errs) == 0 { // A hedge overtook the first call.
-			f.servers[0].markSlow(now)
+		f.records, f.isFinished = records, true
+		f.reader.latencies[f.getLane()].addSample(ended.getLatency())
+		if first := &f.calls[0]; first.isPending() { // A hedge has overtaken the first call.
+			first.server.markSlow(now)
 		}
 	}
 	f.answered.Notify()
+}
+
+// recordError requires f.mutex.
+func (f *fetch) recordError(ended *call, err error, now time.Duration) {
+	if f.errs = append(f.errs, err); !errors.Is(err, rpc.ErrTimeout) {
+		return
+	}
+	ended.server.markFailing(now)
+	if f.isLarge && !f.isFinished && isSaturated(ended.server, ended.getLatency()) {
+		f.permits.recordCongestion(ended.server, now)
+	}
 }
 
 func verifyReadReply(request *storagerpc.ReadRequest, reply *storagerpc.ReadReply, err error) (*buffer.Buffer, error) {
@@ -268,84 +243,95 @@ func verifyReadReply(request *storagerpc.ReadRequest, reply *storagerpc.ReadRepl
 	return reply.Data, nil
 }
 
-// waitForReplicas returns the records, or the error of each replica. f must not be used after it has returned records.
-func (r *replicaReader) waitForReplicas(f *fetch) (*buffer.Buffer, []error) {
+func (f *fetch) getRetryPolicy() retryPolicy {
+	latency := &f.reader.latencies[f.getLane()]
+	return retryPolicy{
+		hedgeDelay: latency.getOverdueDelay(minReadHedgeDelay), stallDuration: latency.getOverdueDelay(minStallDuration),
+		lossTimeout: sched.Forever,
+	}
+}
+
+// getNoSuccess is the argument of transfer.decideRetry for reads. Another replica is always at hand, so a busy server is left like a stalled one.
+func getNoSuccess(*peer) (acknowledgedAt, latency time.Duration) { return 0, 0 }
+
+// waitForRound returns the records, or the error of each replica. f must not be used after it has returned records.
+func (f *fetch) waitForRound() (*buffer.Buffer, []error) {
 	for {
 		f.mutex.Lock()
-		records, errs, pendingCount := f.records, f.errs, f.pendingCount
+		records, errs, delay := f.records, f.errs, sched.Forever
+		// A large or gated fetch may get a report of progress after its last reply.
+		isReusable := f.pendingCount == 0 && !f.isLarge && f.gatePermit == nil
+		if records == nil && f.history.count < f.serverCount {
+			now, policy := f.reader.runtime.Now(), f.getRetryPolicy()
+			if decision := f.decideRetry(policy, getNoSuccess, now); decision.isDue && (!decision.isHedge || f.latest.calls[0].server.health.TryHedge()) {
+				f.callNextReplicaAndUnlock(now)
+				continue
+			}
+			delay = policy.getCheckDelay(now - f.history.latestAt)
+		}
 		f.mutex.Unlock()
 		switch {
 		case records != nil:
-			if pendingCount == 0 && errs == nil {
+			if isReusable {
 				f.answered.Wait(0) // A pending notification would make the simulation depend on what the pool retains.
-				r.fetchPool.Put(f)
+				f.reader.fetchPool.Put(f)
 			}
 			return records, nil
 		case len(errs) == f.serverCount:
 			return nil, errs
-		case f.sentCount == f.serverCount:
-			f.answered.Wait(sched.Forever)
-		case pendingCount == 0:
-			f.sendRead(r.runtime.Now())
-		default:
-			f.waitForLatestCall()
 		}
+		f.answered.Wait(delay)
 	}
 }
 
-// waitForLatestCall waits for a reply for a while, or calls the next replica: at once if the one that was called last
-// is unreachable or stalled, and within its budget of hedges if it is only slower than usual.
-func (f *fetch) waitForLatestCall() {
-	now, latency, latest := f.reader.runtime.Now(), &f.reader.latencies[f.getLane()], f.servers[f.sentCount-1].health
-	waited := now - f.sentAt[f.sentCount-1]
-	remaining := latency.getOverdueDelay(minReadHedgeDelay) - waited
-	switch {
-	case !latest.IsReachable() || waited >= latency.getOverdueDelay(minStallDuration) || remaining <= 0 && latest.TryHedge():
-		f.sendRead(now)
-	case remaining > 0:
-		f.answered.Wait(min(remaining, retryInterval))
-	default:
-		f.answered.Wait(retryInterval)
-	}
-}
-
-// finishFetch returns verified records. While all replicas fail it retries with the latest map, which may have moved the volume.
-// Unless waitsForLastReplica is set, it returns errOneReplicaDeleted without waiting, since the owner may have a newer pointer. It can then be called again for f.
+// finishFetch returns verified records. While all replicas fail it starts another round with the latest map, which may have moved the volume.
+// Unless waitsForLastReplica is set, it returns errOneReplicaDeleted without waiting, since the owner may have a newer pointer.
+// It can then be called again for f. The timeout starts here, since a segment that was read ahead may have waited for its consumer.
 func (r *replicaReader) finishFetch(f *fetch, waitsForLastReplica bool) (*buffer.Buffer, error) {
-	request, permit, startedAt := f.request, f.permit, r.runtime.Now()
+	now := r.runtime.Now()
+	f.mutex.Lock()
+	f.deadline = newProgressDeadline(now, r.options.OperationTimeout)
+	f.mutex.Unlock()
 	for retryCount := 0; ; retryCount++ {
-		records, errs := r.waitForReplicas(f)
+		records, errs := f.waitForRound()
 		if records != nil {
 			return records, nil
 		}
-		lostCount, unknownCount := countErrors(errs, storagerpc.ErrLost), countErrors(errs, storagerpc.ErrUnknownVolume)
-		if lostCount > 0 && lostCount == f.replicaCount {
-			return nil, fmt.Errorf("%w: on every replica of %v", object.ErrDataLost, request.Address)
-		}
-		corruptCount := lostCount + countErrors(errs, storagerpc.ErrDamaged)
-		if retryCount > 0 && unknownCount > 0 && r.watcher.GetMap().FindVolume(request.Address.Volume) == nil {
-			if unknownCount+corruptCount == len(errs) {
-				return nil, fmt.Errorf("%w: volume=%d was deleted although a download held it", ErrGone, request.Address.Volume)
-			}
-			if !waitsForLastReplica {
-				return nil, fmt.Errorf("%w: volume=%d", errOneReplicaDeleted, request.Address.Volume)
-			}
-		}
-		if retryCount > 0 && corruptCount == len(errs) {
-			return nil, fmt.Errorf("%w: on every replica of %v", ErrCorrupt, request.Address)
-		}
-		if r.runtime.Now()-startedAt > r.options.OperationTimeout {
-			return nil, fmt.Errorf("%w: no replica returned %v: %q", object.ErrUnavailable, request.Address, errs)
-		}
-		if retryCount > 0 {
-			r.runtime.Sleep(time.Duration(min(retryCount, 4)) * retryInterval)
-		}
-		var err error
-		// permit is no longer held, and only identifies the transfer.
-		if f, err = r.startLimitedFetch(request, true, permit, startedAt+r.options.OperationTimeout); err != nil {
+		if err := f.findFinalError(errs, retryCount > 0, waitsForLastReplica); err != nil {
 			return nil, err
 		}
+		if retryCount > 0 {
+			readRetryBackoff.Sleep(r.runtime, retryCount-1)
+		}
+		replicas, err := r.findReplicas(f.request.Address.Volume, true)
+		if err != nil {
+			return nil, err
+		}
+		f.startRound(&replicas, r.runtime.Now())
 	}
+}
+
+// findFinalError returns nil if another round may succeed after one that has failed with errs. hasLatestMap is set if that used a refreshed map.
+func (f *fetch) findFinalError(errs []error, hasLatestMap, waitsForLastReplica bool) error {
+	r, address := f.reader, f.request.Address
+	lostCount, unknownCount := countErrors(errs, storagerpc.ErrLost), countErrors(errs, storagerpc.ErrUnknownVolume)
+	corruptCount := lostCount + countErrors(errs, storagerpc.ErrDamaged)
+	isDeleted := hasLatestMap && unknownCount > 0 && r.watcher.GetMap().FindVolume(address.Volume) == nil
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch {
+	case lostCount > 0 && lostCount == f.replicaCount:
+		return fmt.Errorf("%w: on every replica of %v", object.ErrDataLost, address)
+	case isDeleted && unknownCount+corruptCount == len(errs):
+		return fmt.Errorf("%w: volume=%d was deleted although a download had leased it", ErrGone, address.Volume)
+	case isDeleted && !waitsForLastReplica:
+		return fmt.Errorf("%w: volume=%d", errOneReplicaDeleted, address.Volume)
+	case hasLatestMap && corruptCount == len(errs):
+		return fmt.Errorf("%w: on every replica of %v", ErrCorrupt, address)
+	case f.deadline.hasExpired(r.runtime.Now()):
+		return fmt.Errorf("%w: no replica returned %v: %q", object.ErrUnavailable, address, errs)
+	}
+	return nil
 }
 
 func countErrors(errs []error, target error) (count int) {

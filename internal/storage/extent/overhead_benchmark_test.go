@@ -54,8 +54,25 @@ func (t *immediateTransport) answerCalls() {
 	}
 }
 
+// pooledRuntime reuses the goroutines of tasks, as an event loop does. A new goroutine would spend a quarter of the time on growing its stack.
+type pooledRuntime struct {
+	sched.Runtime
+	tasks chan func()
+}
+
+func (r pooledRuntime) GoOnLoop(task func()) { r.tasks <- task }
+
+func (r pooledRuntime) runTasks() {
+	for task := range r.tasks {
+		task()
+	}
+}
+
 func newImmediateClient(b *testing.B, replicaCount int) *extent.Client {
-	runtime, transport := sched.NewSystem(), &immediateTransport{calls: make(chan rpc.Call, 64)}
+	runtime := pooledRuntime{Runtime: sched.NewSystem(), tasks: make(chan func(), 64)}
+	go runtime.runTasks()
+	go runtime.runTasks() // The monitor of uploads occupies one.
+	transport := &immediateTransport{calls: make(chan rpc.Call, 64)}
 	transport.HealthTable = rpc.NewHealthTable(runtime, transport)
 	go transport.answerCalls()
 	current, names := &clustermap.Map{Version: 1, NextVolumeID: 2}, []string{"a", "b", "c"}[:replicaCount]

@@ -24,7 +24,7 @@ const (
 	minReadHedgeDelay   = 10 * time.Millisecond
 	// minStallDuration is the minimum for failover from a server that answers probes, whose disk may have stalled.
 	minStallDuration = 400 * time.Millisecond
-	// A server lags if it takes overdueFactor times as long as its partner, and minLag longer, for maxLagCount batches in sequence.
+	// A server lags if it takes overdueFactor times as long as the fastest replica, and minLag longer, for maxLagCount batches in sequence.
 	minLag      = 10 * time.Millisecond
 	maxLagCount = 3
 )
@@ -85,14 +85,19 @@ func (p *peer) hasQueue(now time.Duration) bool {
 	return p.batchLatency >= minLag && now-p.batchTime <= avoidanceDuration
 }
 
+// getLastAppend requires appender.mutex.
+func (p *peer) getLastAppend() (acknowledgedAt, latency time.Duration) {
+	return p.acknowledgedAt, p.lastLatency
+}
+
 func (p *peer) markSlow(now time.Duration) { p.slowUntil.Store(int64(now + avoidanceDuration)) }
 
 func (p *peer) markFailing(now time.Duration) { p.failingUntil.Store(int64(now + avoidanceDuration)) }
 
-// compareWithPartner marks a server that is consistently slow, although never slow enough
-// for a hedge. Both servers got the same request, so load on the gateway cancels out.
-func (p *peer) compareWithPartner(latency, partnerLatency, now time.Duration) {
-	if latency < overdueFactor*partnerLatency || latency < partnerLatency+minLag {
+// compareWithFastest marks a server that is consistently slow, although never slow enough
+// for a hedge. The servers got the same request, so load on the gateway cancels out.
+func (p *peer) compareWithFastest(latency, minLatency, now time.Duration) {
+	if latency < overdueFactor*minLatency || latency < minLatency+minLag {
 		p.lagCount = 0
 	} else if p.lagCount++; p.lagCount >= maxLagCount {
 		p.markSlow(now)

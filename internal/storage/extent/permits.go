@@ -23,9 +23,6 @@ const (
 	permitUseDuration = 3 * time.Second
 )
 
-// errSuperseded ends a transfer that another call has made needless while it waited for its permit.
-var errSuperseded = errors.New("another call has completed the transfer")
-
 // permitClient makes the large transfers of one direction wait for a permit of their storage server, while
 // this client's own transfers are very slow. Otherwise it adds no round trip, and waits behind no other client.
 type permitClient struct {
@@ -37,9 +34,9 @@ type permitClient struct {
 	congestedUntil atomic.Int64
 }
 
-// isRequired reports whether a transfer of recordCount records with server must start with acquirePermit.
-func (c *permitClient) isRequired(server *peer, recordCount int64, now time.Duration) bool {
-	return isLargeTransfer(recordCount) && int64(now) < c.congestedUntil.Load() && int64(now) >= c.getExemption(server).Load()
+// isRequired reports whether a large transfer with server must start with acquirePermit.
+func (c *permitClient) isRequired(server *peer, now time.Duration) bool {
+	return int64(now) < c.congestedUntil.Load() && int64(now) >= c.getExemption(server).Load()
 }
 
 // getExemption returns the value of Runtime.Now until which transfers with server need no permit.
@@ -61,6 +58,8 @@ func (c *permitClient) recordSuccess(server *peer, recordCount int64, latency, p
 		c.getExemption(server).Store(int64(now + permitUseDuration))
 	case isSaturated(server, duration), permitWait > 0 && (hasWaiters || latency >= congestedLatency):
 		c.recordCongestion(server, now)
+	case hasWaiters && duration >= congestedLatency: // Transfers without permits would starve those waiters until they are refused.
+		c.recordCongestion(server, now)
 	}
 }
 
@@ -69,9 +68,9 @@ func isSaturated(server *peer, duration time.Duration) bool {
 	return duration >= saturatedLatency && server.health.HasBeenReachable(saturatedLatency)
 }
 
-// newProgressReporter returns the rpc.Call.OnProgress of a large transfer with server that starts now. permit may be nil.
+// newProgressReporter returns the rpc.Call.OnProgress of a large transfer with server that starts now.
 // Once the transfer is very slow, it tells the gates of this client and of server that their waiters are in no stall.
-func (c *permitClient) newProgressReporter(server *peer, permit *flow.Permit) func() {
+func (c *permitClient) newProgressReporter(server *peer, gatePermit *flow.Permit) func() {
 	var nextReportAt atomic.Int64
 	nextReportAt.Store(int64(c.endpoint.Runtime.Now() + saturatedLatency))
 	return func() {
@@ -80,9 +79,8 @@ func (c *permitClient) newProgressReporter(server *peer, permit *flow.Permit) fu
 			return
 		}
 		nextReportAt.Store(int64(now + congestedLatency))
-		if c.recordCongestion(server, now); permit != nil {
-			permit.Destination.FindGate().ReportProgress()
-		}
+		c.recordCongestion(server, now)
+		gatePermit.Destination.FindGate().ReportProgress()
 		c.releasePermit(server, 0, nil) // The server counts the release of an unknown permit as progress.
 	}
 }
@@ -98,34 +96,34 @@ func (c *permitClient) recordCongestion(server *peer, now time.Duration) {
 	c.congestedUntil.Store(int64(now + permitUseDuration))
 }
 
-// permitWaiter is a transfer that waits for a permit. Its functions must not block.
+// drawPermitID returns a random ID that is not 0.
+func (c *permitClient) drawPermitID() uint64 { return c.endpoint.Runtime.Random() | 1 }
+
+// permitWaiter is a call that waits for a transfer permit. Its functions must not block.
 type permitWaiter struct {
+	id          uint64
 	recordCount int64
-	// permit is the transfer's step in the gateway's gate, or nil. isFirst lets the server refuse the transfer.
-	permit  *flow.Permit
-	isFirst bool
+	// gatePermit and mayBeRefused are those of the transfer.
+	gatePermit   *flow.Permit
+	mayBeRefused bool
 	// timeout limits the time without a reply.
 	timeout time.Duration
-	// keepWaiting is called about once a second while the server completes other transfers. If it returns false, done gets errSuperseded.
-	// It is also called with isInTransit while the request advances on a slow link, and that result is ignored.
-	keepWaiting func(isInTransit bool) bool
-	// done is called once. Unless it gets an error, it must call release, at any time, with the result of the transfer.
-	done func(release func(error), err error)
+	// keepWaiting is called with isQueueReport about once a second while the server completes other transfers. If it returns
+	// false, done gets errSuperseded. It is also called while the request advances on a slow link, and that result is ignored.
+	keepWaiting func(isQueueReport bool) bool
+	// done is called once. It must lead to a call of releasePermit.
+	done func(err error)
 }
 
 // acquirePermit calls waiter.done once server has granted a permit, or with an error.
 func (c *permitClient) acquirePermit(server *peer, waiter permitWaiter) {
-	permitID := c.endpoint.Runtime.Random()
-	c.id.CompareAndSwap(0, permitID)
-	request := &storagerpc.PermitRequest{
-		ID: permitID, ClientID: c.id.Load(), IsRead: c.isRead, RecordCount: waiter.recordCount,
+	c.id.CompareAndSwap(0, waiter.id)
+	request := &storagerpc.PermitRequest{ID: waiter.id, ClientID: c.id.Load(), IsRead: c.isRead, RecordCount: waiter.recordCount}
+	if step := waiter.gatePermit; step != nil {
+		request.IsFirst, request.IsPart, request.AccessKey, request.Bucket = waiter.mayBeRefused, step.IsPart, step.Tenant.AccessKey, step.Tenant.Bucket
 	}
-	if permit := waiter.permit; permit != nil {
-		request.IsFirst, request.IsPart, request.AccessKey, request.Bucket = waiter.isFirst, permit.IsPart, permit.Tenant.AccessKey, permit.Tenant.Bucket
-	}
-	release := func(err error) { c.releasePermit(server, permitID, err) }
 	// The request may queue behind chunks on a slow link.
-	method := storagerpc.AcquirePermit.WithProgress(func() { waiter.keepWaiting(true) })
+	method := storagerpc.AcquirePermit.WithProgress(func() { waiter.keepWaiting(false) })
 	var handleReply func(*rpc.Empty, error)
 	handleReply = func(_ *rpc.Empty, err error) {
 		if errors.Is(err, storagerpc.ErrPermitQueued) || errors.Is(err, storagerpc.ErrPermitRefused) {
@@ -133,15 +131,14 @@ func (c *permitClient) acquirePermit(server *peer, waiter permitWaiter) {
 		}
 		switch {
 		case !errors.Is(err, storagerpc.ErrPermitQueued):
-			waiter.done(release, err)
-		case waiter.keepWaiting(false):
-			if waiter.permit != nil {
-				waiter.permit.Destination.FindGate().ReportProgress()
+			waiter.done(err)
+		case waiter.keepWaiting(true):
+			if waiter.gatePermit != nil {
+				waiter.gatePermit.Destination.FindGate().ReportProgress()
 			}
 			method.Send(c.endpoint, server.destination, waiter.timeout, request, handleReply)
 		default:
-			release(errSuperseded)
-			waiter.done(nil, errSuperseded)
+			waiter.done(errSuperseded)
 		}
 	}
 	method.Send(c.endpoint, server.destination, waiter.timeout, request, handleReply)

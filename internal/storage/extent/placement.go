@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,10 @@ type reservation struct {
 
 func (t *target) acceptsAppends(now time.Duration) bool {
 	return !t.closed && now >= t.refusedUntil && !slices.ContainsFunc(t.servers, func(server *peer) bool { return now < server.fullUntil })
+}
+
+func (t *target) isUsable(now time.Duration) bool {
+	return t.acceptsAppends(now) && t.getRank(now) != rankFailing
 }
 
 func (t *target) getRank(now time.Duration) rank {
@@ -166,32 +171,60 @@ func (p *placer) placeUpload(u *upload, worst rank, now time.Duration) (*target,
 		}
 		return selected, p.allocateAddresses(selected, &selected.batchExtent, u.recordCount)
 	}
-	requiredCount := reserved.unplacedCount
-	if u.attemptCount > 0 {
-		requiredCount += u.recordCount
+	if p.canContinuePiece(u, now) {
+		return reserved.target, reserved.takeAddress(u)
 	}
-	if !p.canContinuePiece(u, now) {
-		selected := p.selectTarget(u.class, worst, now)
-		if selected == nil {
-			return nil, record.Address{}
+	selected := p.selectTarget(u.class, worst, now)
+	if selected == nil {
+		return nil, record.Address{}
+	}
+	return selected, p.startPiece(u, selected)
+}
+
+// getRequiredCount returns the number of the body's records that need an address, including those of u.
+func (r *reservation) getRequiredCount(u *upload) int64 {
+	if u.history.count > 0 {
+		return r.unplacedCount + u.recordCount
+	}
+	return r.unplacedCount
+}
+
+// takeAddress returns the next reserved address for the chunk u.
+func (r *reservation) takeAddress(u *upload) record.Address {
+	address := r.next
+	r.next, r.unplacedCount = address.Add(u.recordCount), r.getRequiredCount(u)-u.recordCount
+	return address
+}
+
+// startPiece moves the reservation of the chunk u to selected, and returns the address of u.
+func (p *placer) startPiece(u *upload, selected *target) record.Address {
+	reserved := u.reservation
+	count := min(reserved.getRequiredCount(u), max(record.GetCount(p.maxPieceBytes)/chunkRecordCount, 1)*chunkRecordCount)
+	reserved.target, reserved.next = selected, p.allocateAddresses(selected, &selected.streamExtent, count)
+	reserved.end = reserved.next.Index + count
+	reserved.volumes = append(reserved.volumes, selected.volume)
+	return reserved.takeAddress(u)
+}
+
+// listUsableTargets returns the open volumes without a failing server: the healthiest first, and of those the ones of class. The order is otherwise random.
+func (p *placer) listUsableTargets(class clustermap.VolumeClass, now time.Duration) (usable []*target) {
+	for classOffset := range classCount {
+		if targets := p.targets[(int(class)+classOffset)%classCount]; len(targets) > 0 {
+			firstIndex := p.runtime.Random() % uint64(len(targets))
+			usable = append(append(usable, targets[firstIndex:]...), targets[:firstIndex]...)
 		}
-		pieceRecordCount := max(record.GetCount(p.maxPieceBytes)/chunkRecordCount, 1) * chunkRecordCount
-		count := min(requiredCount, pieceRecordCount)
-		reserved.target, reserved.next = selected, p.allocateAddresses(selected, &selected.streamExtent, count)
-		reserved.end = reserved.next.Index + count
-		reserved.volumes = append(reserved.volumes, selected.volume)
 	}
-	address := reserved.next
-	reserved.next = address.Add(u.recordCount)
-	reserved.unplacedCount = requiredCount - u.recordCount
-	return reserved.target, address
+	usable = slices.DeleteFunc(usable, func(candidate *target) bool { return !candidate.isUsable(now) })
+	slices.SortStableFunc(usable, func(left, right *target) int { return cmp.Compare(left.getRank(now), right.getRank(now)) })
+	return usable
 }
 
 // canContinuePiece reports whether u should use its reservation. A slow volume is
 // left only for a healthy one, or a loaded cluster would store large bodies in many pieces.
 func (p *placer) canContinuePiece(u *upload, now time.Duration) bool {
 	reserved := u.reservation
-	if reserved.target == nil || !reserved.target.acceptsAppends(now) || reserved.target == u.lastTarget || reserved.next.Index+u.recordCount > reserved.end {
+	isRepeat := u.latestAppend != nil && u.latestAppend.target == reserved.target
+	if reserved.target == nil || !reserved.target.acceptsAppends(now) || isRepeat || reserved.next.Index+u.recordCount > reserved.end {
 		return false
 	}
 	if slices.ContainsFunc(reserved.target.servers, func(server *peer) bool { return server.hasFailed(now) }) {

@@ -12,7 +12,6 @@ import (
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/envelope"
 	"tenure/internal/platform/flow"
-	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
 )
@@ -105,7 +104,7 @@ func (c *Client) readCached(piece object.Piece) ([]byte, error) {
 		return body, nil
 	}
 	whole := segment{piece: piece, length: piece.Length}
-	started, err := c.reader.startFetch(whole.getRequest(), false)
+	started, err := c.reader.startFetch(whole.getRequest(), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -198,7 +197,7 @@ func (r *streamReader) startSegment(next segment) (_ *fetch, err error) {
 	if r.limiter != nil && permit == nil {
 		return nil, err
 	}
-	return r.client.reader.startLimitedFetch(next.getRequest(), false, permit, sched.Forever)
+	return r.client.reader.startFetch(next.getRequest(), permit)
 }
 
 // loadSegment makes the next segment's bytes unread, or returns io.EOF.

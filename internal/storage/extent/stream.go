@@ -142,7 +142,8 @@ func (w *streamWriter) startChunk(source *chunkSource, class clustermap.VolumeCl
 	}
 	capacity := int64(cap(records.Bytes))
 	chunk := &chunkWrite{done: w.runtime.NewSignal()}
-	started := &upload{class: class, records: records, reservation: reserved, permit: permit, isFirst: isFirst}
+	started := &upload{class: class, records: records, reservation: reserved}
+	started.gatePermit, started.mayBeRefused = permit, isFirst
 	started.done = func(address record.Address, err error) {
 		if w.window.Release(capacity); permit != nil {
 			permit.QueueTime = started.permitWait
@@ -153,8 +154,8 @@ func (w *streamWriter) startChunk(source *chunkSource, class clustermap.VolumeCl
 		chunk.piece = object.Piece{Volume: address.Volume, Extent: address.Extent, Offset: address.Index * record.PayloadSize, Length: int64(length), Checksum: checksum}
 		chunk.done.Notify()
 	}
-	w.appender.startUpload(started, length)
-	chunk.mayBeRefused = isFirst && permit != nil && started.hasRequestedPermit.Load()
+	usesPermits := w.appender.startUpload(started, length)
+	chunk.mayBeRefused = isFirst && permit != nil && usesPermits
 	return chunk, nil
 }
 

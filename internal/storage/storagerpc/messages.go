@@ -41,6 +41,8 @@ var (
 	GetStatus = rpc.NewMethod[StatusRequest, Status]("storage.get_status", rpc.LaneLiveness)
 	// ProbeDisk succeeds once a write that starts after the call has been synced and read back.
 	ProbeDisk = rpc.NewMethod[rpc.Empty, rpc.Empty]("storage.probe_disk", rpc.LaneInteractive)
+	// ProbeLink discards its attachment, and replies at once. Its latency shows the bandwidth to the server.
+	ProbeLink = rpc.NewMethod[LinkProbe, rpc.Empty]("storage.probe_link", rpc.LaneData)
 	// RenewReadLeases keeps replicas readable for ReadLeaseDuration, even if a map drops their volumes.
 	RenewReadLeases = rpc.NewMethod[ReadLeaseRequest, rpc.Empty]("storage.renew_read_leases", rpc.LaneInteractive)
 	// Seal makes a replica refuse appends permanently, and returns its contents.
@@ -83,6 +85,11 @@ type AppendReply struct {
 	MapVersion clustermap.Version
 	// HasPermitWaiters is set while many others wait for permits in this direction, so that a caller that uses permits should continue to.
 	HasPermitWaiters bool
+}
+
+// LinkProbe carries arbitrary bytes as its attachment.
+type LinkProbe struct {
+	rpc.Attachment `msg:"-"`
 }
 
 // ReadRequest selects RecordCount records, starting at Address.
