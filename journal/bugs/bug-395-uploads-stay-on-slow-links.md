@@ -72,10 +72,11 @@ Real processes as above, for 30 s, with up to seven clusters on a busy machine. 
 | The [attempt runner](../attempt-runner.md) alone | 0 of 2 | |
 | Probes, only for a chunk that has no fast server | 6 of 9 | 3 to 26 s |
 | Probes also choose the volume of a failover | 3 of 7 | 3 to 12 s |
-| **And a chunk on a slow link never moves without them** | 16 of 24 | 2 to 14 s |
+| **And a chunk on a slow link never moves without them** | 22 of 32 | 2 to 14 s |
 
 The differences between the last three rows are within the noise. The last is the simplest rule, and a trace of the others showed failovers that paired a fast server with one slow server after another.
-In seven of the last row's eight other runs, all eight gateways failed together, from the start or once about one volume's capacity was stored. The two healthy servers presumably shared no open volume then, which was not checked.
+In eight of the last row's ten other runs, all eight gateways failed together, from the start or once about one volume's capacity was stored.
+Eight runs logged the open volumes. The one such run among them had lost the only volume that the healthy servers shared. In another, 3 of 136 uploads failed although they shared one, which was not traced.
 
 **Cost.** With a gateway's own link at 40 and 6 Mbit/s, the goodput was 17.4 to 19.6 and 2.6 to 2.7 Mbit/s, against 19.2 to 19.7 and 0.4 to 2.7. With all six links at 10 Mbit/s and 12 gateways, it was 11.4 to 19.4 Mbit/s in eight runs with probes, and 12.4 to 18.1 in six without.
 With one slow link of six, the slowest upload took 0.45 s in both.
