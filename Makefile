@@ -30,13 +30,13 @@ build: ## Build bin/tenure
 	CGO_ENABLED=0 go build -trimpath -o bin/tenure ./cmd/tenure
 
 test: ## Run the unit tests, a slice of the simulation, and one real cluster
-	go test -short -p $$(($(WORKERS) + 2)) $$(go list ./internal/... | grep -Evx 'tenure/internal/(backend|simulation)') $(STATIC_TEST_PACKAGES)
+	go test -short -p $$(($(WORKERS) + 2)) $$(go list ./internal/... ./clients/... | grep -Evx 'tenure/internal/(backend|simulation)') $(STATIC_TEST_PACKAGES)
 	go test -short -run '$(SMOKE_TESTS)' ./internal/backend ./internal/simulation ./test/operations
 
 test-integration: test-simulation test-clusters test-scenarios ## Run the whole simulation, and every test of real clusters
 
 test-simulation: ## Run the tests under internal/ with all of their seeds
-	go test -timeout 30m ./internal/... $(STATIC_TEST_PACKAGES)
+	go test -timeout 30m ./internal/... ./clients/... $(STATIC_TEST_PACKAGES)
 
 test-clusters: ## Run the tests of real clusters, apart from the fault suite
 	go test $(TEST_PARALLELISM) -timeout 30m -skip '$(EXCLUSIVE_TESTS)' $(CLUSTER_TEST_PACKAGES)
@@ -48,7 +48,7 @@ test-scenarios: ## Run each scenario of the fault suite once on each backend
 test-race: test-race-units test-race-clusters ## Run the short unit tests, and clusters under faults, with the race detector
 
 test-race-units:
-	CGO_ENABLED=1 go test -race -short -timeout 30m ./internal/...
+	CGO_ENABLED=1 go test -race -short -timeout 30m ./internal/... ./clients/...
 
 test-race-clusters: build-race
 	GORACE=halt_on_error=1 TENURE_TEST_BINARY=$(CURDIR)/bin/race/tenure go test ./test/faults -count=1 -run TestFaults -seed-count 2 -scenarios '$(RACE_SCENARIOS)'
