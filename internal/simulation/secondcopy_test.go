@@ -140,7 +140,7 @@ func TestFullServerRepairsACorruptRecord(t *testing.T) {
 	runCopyTest(t, 1, 2, func(f *copyFixture) {
 		f.fillStore(200)
 		address, holder, _ := f.locateObject(f.keys[0])
-		require.Zero(t, f.getServerStatus(holder).FreeBytes)
+		require.Zero(t, holder.storage.Server.GetStatus(false).FreeBytes) // The controller's last poll may precede the last write.
 		holder.device.EraseRecord(address)
 		f.verifyObjects(f.keys[0])
 		f.Sleep(time.Second)
