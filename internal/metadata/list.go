@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"strings"
+	"sync/atomic"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/index"
@@ -19,8 +20,9 @@ type listing struct {
 	keyCount int
 }
 
-func readListPage(views []shardView, request *metadatarpc.Request, timer attemptTimer) (*metadatarpc.Reply, error) {
-	l := &listing{List: request.List, bucket: request.Bucket, shards: shardMerger{timer: timer}}
+func readListPage(views []shardView, request *metadatarpc.Request, timer attemptTimer, freeBytes *atomic.Int64) (*metadatarpc.Reply, error) {
+	l := &listing{List: request.List, bucket: request.Bucket, shards: shardMerger{timer: timer, freeBytes: freeBytes}}
+	defer l.shards.releaseMemory()
 	if l.Limit <= 0 {
 		return newPageReply(&l.page), nil
 	}

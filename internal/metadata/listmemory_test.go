@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"bytes"
-	"fmt"
 	"runtime"
 	"strings"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
-	"tenure/internal/platform/knownissue"
 )
 
 // copyingBackend allocates each result of Get, as a remote backend does.
@@ -26,10 +24,9 @@ func (b copyingBackend) Get(partition backend.Partition, key string, options bac
 }
 
 // One large entry in each of four shards stands for the blocks of many shards and runs.
-func TestListingsAreChargedForTheirIndexBlocks(t *testing.T) {
+func TestListingsHoldNoIndexBlocksBeyondTheirBudget(t *testing.T) {
 	const entryBytes = 512 << 10
-	var violation error
-	runFixture(t, func(*Options) {}, func(f *fixture) {
+	runFixture(t, func(options *Options) { options.ListingBytes = entryBytes / 2 }, func(f *fixture) {
 		for shard := range testShardCount {
 			request := f.newPut(findKey(shard, 0), "a")
 			request.Write.Object.Attributes.Headers = []object.Header{{Name: "cache-control", Value: strings.Repeat("a", entryBytes)}}
@@ -47,9 +44,7 @@ func TestListingsAreChargedForTheirIndexBlocks(t *testing.T) {
 		held.isReleased = true
 		f.Sleep(time.Second)
 		require.Equal(t, statusCounts{statusOK: pageReadConcurrency}, counts)
-		if heldBytes > 2*chargedBytes {
-			violation = fmt.Errorf("listings have heldBytes=%d and chargedBytes=%d", heldBytes, chargedBytes)
-		}
+		require.LessOrEqual(t, heldBytes, 2*chargedBytes)
+		require.Equal(t, f.server.options.ListingBytes, f.server.owner.Load().freeListingBytes.Load())
 	})
-	knownissue.Check(t, 438, violation)
 }

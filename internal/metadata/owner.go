@@ -39,6 +39,8 @@ type owner struct {
 	largeUploadSlots *sched.Semaphore
 	// releaseSlots has a slot for each shard. The first flush of a release holds one, and its last flushes on a saturated backend hold all.
 	releaseSlots *sched.Semaphore
+	// freeListingBytes is the unused part of Options.ListingBytes.
+	freeListingBytes atomic.Int64
 	// flushedBytes is the size that the log had before the oldest decision that a takeover would replay.
 	flushedBytes atomic.Uint64
 	// flushCredits, if positive, is the number of writes that may exceed the limit on the unflushed log.
@@ -58,6 +60,7 @@ func startOwner(ctx context.Context, dependencies Dependencies, state *serverSta
 		preloadSlot: sched.NewSemaphore(runtime, 1), releaseSlots: sched.NewSemaphore(runtime, int64(shardCount)),
 		largeUploadSlots: sched.NewSemaphore(runtime, largeUploadConcurrency),
 	}
+	started.freeListingBytes.Store(state.options.ListingBytes)
 	started.startMaintenance()
 	dependencies.Logger.Info("joined the cluster", "incarnation", incarnation)
 	return started

@@ -75,6 +75,6 @@ func (c *inboundCall) readPage(views []shardView, timer attemptTimer) (*metadata
 	case request.PartList != nil:
 		return readPartPage(views[0], request)
 	default:
-		return readListPage(views, request, timer)
+		return readListPage(views, request, timer, &c.owner.freeListingBytes)
 	}
 }

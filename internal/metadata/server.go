@@ -37,8 +37,10 @@ type Options struct {
 	MaintenanceInterval time.Duration
 	// QueueBytes limits the memory of the requests that wait, and DocumentBytes that of patched documents.
 	QueueBytes, DocumentBytes int64
-	Log                       commitlog.Options
-	Index                     index.Options
+	// ListingBytes limits the index blocks that listings hold outside the cache. Beyond it, they read blocks again.
+	ListingBytes int64
+	Log          commitlog.Options
+	Index        index.Options
 }
 
 // GetDefaultOptions returns the production options.
@@ -46,16 +48,17 @@ func GetDefaultOptions() Options {
 	return Options{
 		RetryWindow: time.Hour, RequestAgeLimit: time.Hour,
 		FlushBytes: 16 << 20, FlushBatches: 4000, FlushInterval: 10 * time.Second,
-		MaintenanceInterval: 100 * time.Millisecond, QueueBytes: 256 << 20, DocumentBytes: 512 << 20,
+		MaintenanceInterval: 100 * time.Millisecond, QueueBytes: 256 << 20, DocumentBytes: 512 << 20, ListingBytes: 256 << 20,
 		Log: commitlog.GetDefaultOptions(), Index: index.GetDefaultOptions(),
 	}
 }
 
-// FitMemoryLimit lowers the options that bound memory to their shares of limitBytes. Three eighths remain for the rest of the process and for garbage.
+// FitMemoryLimit lowers the options that bound memory to their shares of limitBytes. Five sixteenths remain for the rest of the process and for garbage.
 func (o *Options) FitMemoryLimit(limitBytes int64) {
 	o.Index.CacheBytes = min(o.Index.CacheBytes, int(limitBytes/4))
 	o.DocumentBytes = min(o.DocumentBytes, limitBytes/16*3)
 	o.QueueBytes = min(o.QueueBytes, limitBytes/16)
+	o.ListingBytes = min(o.ListingBytes, limitBytes/16)
 	o.FlushBytes = min(o.FlushBytes, uint64(limitBytes/8/unflushedLimitFactor))
 }
 

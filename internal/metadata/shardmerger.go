@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"container/heap"
+	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"tenure/internal/metadata/index"
 	"tenure/internal/platform/sched"
@@ -29,6 +31,10 @@ type shardHead struct {
 	state headState
 	// position breaks ties, so that one shard confirms successive prefixes from adjacent blocks.
 	position int
+	// releasedKey, if set, is the whole key of a positioned head whose iterator has released its blocks.
+	releasedKey []byte
+	// heldBytes is the head's part of shardMerger.freeBytes.
+	heldBytes int64
 }
 
 type headHeap []*shardHead
@@ -54,6 +60,9 @@ type shardMerger struct {
 	// prefix. skipTo then only estimates each shard's next key, and one seek confirms a common prefix.
 	directoryPrefix []byte
 	heads           headHeap
+	// freeBytes is what is left of Options.ListingBytes, which all listings share. A head whose
+	// blocks exceed it keeps only its key, and reads its blocks again when it is the lowest.
+	freeBytes *atomic.Int64
 }
 
 // start moves every iterator to lower.
@@ -69,7 +78,7 @@ func (m *shardMerger) findLowest() (*index.Iterator, error) {
 	for isFirst := true; len(m.heads) > 0; isFirst = false {
 		lowest := m.heads[0]
 		if lowest.state == headPositioned {
-			return lowest.iterator, nil
+			return m.restoreHead(lowest)
 		}
 		var err error
 		if _, isPrefix := m.cutToCommonPrefix(lowest.key); isPrefix && isFirst {
@@ -90,8 +99,11 @@ func (m *shardMerger) findLowest() (*index.Iterator, error) {
 
 // advanceLowest moves the result of findLowest to its next key.
 func (m *shardMerger) advanceLowest() error {
-	err := m.updateHead(m.heads[0], m.heads[0].iterator.Next())
-	m.reorderLowest()
+	head := m.heads[0]
+	err := m.updateHead(head, head.iterator.Next())
+	if m.reorderLowest(); len(m.heads) == 0 || m.heads[0] != head {
+		m.limitMemory(head)
+	}
 	return err
 }
 
@@ -108,6 +120,7 @@ func (m *shardMerger) skipTo(target []byte) error {
 			head.key, _ = m.cutToCommonPrefix(bound)
 		} else {
 			head.state = headExhausted
+			m.limitMemory(head)
 		}
 	}
 	return m.seekEstimated(func(*shardHead) bool { return m.directoryPrefix == nil })
@@ -133,11 +146,51 @@ func (m *shardMerger) seekHead(head *shardHead) error {
 	if err := m.timer.checkTimeout(); err != nil {
 		return err
 	}
+	defer m.limitMemory(head)
 	return m.updateHead(head, head.iterator.SeekGE(head.key))
 }
 
+// limitMemory accounts for the blocks of head, and releases them if it is exhausted or they exceed the budget.
+func (m *shardMerger) limitMemory(head *shardHead) {
+	heldBytes := head.iterator.GetHeldBytes()
+	if head.state == headExhausted || heldBytes > 0 && m.freeBytes.Load()+head.heldBytes < heldBytes {
+		if head.state == headPositioned {
+			head.releasedKey = bytes.Clone(head.iterator.Key())
+			head.key = head.releasedKey[:len(head.key)]
+		}
+		head.iterator.ReleaseBlocks()
+		heldBytes = 0
+	}
+	m.setHeldBytes(head, heldBytes)
+}
+
+func (m *shardMerger) setHeldBytes(head *shardHead, heldBytes int64) {
+	if heldBytes != head.heldBytes {
+		m.freeBytes.Add(head.heldBytes - heldBytes)
+		head.heldBytes = heldBytes
+	}
+}
+
+// restoreHead returns the iterator of a positioned head, at its key.
+func (m *shardMerger) restoreHead(head *shardHead) (*index.Iterator, error) {
+	if head.releasedKey != nil {
+		if !head.iterator.SeekGE(head.releasedKey) {
+			return nil, cmp.Or(head.iterator.Err(), fmt.Errorf("%w: key=%q has left a snapshot", index.ErrMalformed, head.releasedKey))
+		}
+		head.releasedKey = nil
+	}
+	return head.iterator, nil
+}
+
+// releaseMemory ends the merger's use of freeBytes. Exhausted heads hold none.
+func (m *shardMerger) releaseMemory() {
+	for _, head := range m.heads {
+		m.setHeldBytes(head, 0)
+	}
+}
+
 func (m *shardMerger) updateHead(head *shardHead, isValid bool) error {
-	if !isValid {
+	if head.releasedKey = nil; !isValid {
 		head.state = headExhausted
 		return head.iterator.Err()
 	}

@@ -1,14 +1,14 @@
-# Bug 438: listings of large entries can exceed a metadata server's memory limit (open)
+# Bug 438: listings of large entries can exceed a metadata server's memory limit
 
 **Found by** an independent model, testing memory under load.
 
 **Symptom.** One metadata server with 512 MiB owned 256 shards and about 155,000 objects, each with 7,900 bytes of stored headers. 100 connections listed them.
 On `15bf3d2` it exceeded the limit in one run. In a second it peaked at 504 MiB, and answered no listing in 12 s. With 1,900 bytes of headers, none of four runs exceeded it.
 
-**Cause.** `readListPage` holds at least one block of each run of each shard, and up to 16. A block is at least as large as its entry.
+**Cause.** `readListPage` held at least one block of each run of each shard, and up to 16. A block is at least as large as its entry.
 Eight pages are read at once, and each is charged a fixed 128 KiB. Objects with many parts have large entries too, but were not tried.
 
-**Test.** `TestListingsAreChargedForTheirIndexBlocks` in `internal/metadata` is expected to fail: its listings hold 12 MB, and are charged 1.1 MB.
+**Test.** In `TestListingsHoldNoIndexBlocksBeyondTheirBudget` in `internal/metadata`, the listings held 12 MB, and were charged 1.1 MB.
 
 **Tried, and reverted:** the commit "Make large listings wait for the memory of their index blocks". Before its first read, a listing added up the blocks that its seeks would open, from the summaries in memory.
 It then waited, until its attempt's timeout, for that much of a semaphore of an eighth of the memory limit. A listing that needed at most an eighth of that budget never waited, and one above the budget took all of it.
@@ -28,7 +28,15 @@ The highest live heap fell by only 6% and 15%, and the second pair answered half
 **Why it gained little.** A heap profile with the change showed 58 MB in `bytes.Clone`, presumably the blocks that were read, but 179 MB of cache pages for a cache of 115 MB.
 The likely cause is that `cache.getItem` returns a slice of a page, so a cursor's one block keeps a whole evicted page alive.
 
-**Left to try.**
-- Copy a cursor's block out of the cache, at least for large listings, and measure the budget again together with that.
-- Limit read-ahead in bytes for the whole listing. The attempt charged only the first block of each run.
-- Bound one listing: its cursors could keep only their keys, and read a block again when its entry is the lowest.
+**Fix.** No listing waits. All listings share a budget of a sixteenth of the memory limit for the blocks that they hold outside the cache, read-ahead included. A shard whose blocks
+do not fit keeps only its next key, and seeks again when that is the lowest. An exhausted shard frees its blocks at once. A cursor copies an oversized block out of the cache, so that it keeps no page alive.
+The seeks in progress are outside the budget: at most 32 shards for each of eight listings.
+
+One server with 256 shards, `GOMEMLIMIT=512MiB` and 46,000 objects with 7,900 bytes of headers was restarted with each build in turn, on an oversubscribed machine. Each load lasted 5 s, plus its last requests.
+
+| Connections | Live heap before, MB | After | Pages answered before | After |
+|---|---|---|---|---|
+| 1 | 142, 155 | 130, 164 | 1, 8 | 7, 9 |
+| 16 | 241, 289 | 205, 207 | 11, 23 | 21, 26 |
+
+About 115 MB of each is the cache. The first restart's figures include a cold start. The original case, with three times the objects and a cgroup's limit, was not run again, and the two changes were not measured apart.

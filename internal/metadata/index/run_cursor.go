@@ -25,6 +25,8 @@ type runCursor struct {
 	window        [][]byte
 	windowSegment *segment
 	windowStart   int
+	// windowBytes is the size of window, and copiedBytes that of the open block if that was copied from the cache.
+	windowBytes, copiedBytes int
 }
 
 func (c *runCursor) seekEntry(key []byte, mayBlock bool) (*entry, error) {
@@ -91,6 +93,7 @@ func (c *runCursor) openBlock(mayBlock bool) error {
 	}
 	part, cache := &c.run.segments[c.segmentIndex], c.run.store.cache
 	windowIndex := c.blockIndex - c.windowStart
+	c.copiedBytes = 0
 	if part == c.windowSegment && windowIndex >= 0 && windowIndex < len(c.window) {
 		c.reader.resetBlock(c.window[windowIndex])
 		return nil
@@ -98,6 +101,10 @@ func (c *runCursor) openBlock(mayBlock bool) error {
 	if !c.background {
 		if block := cache.getItem(cacheKey{id: part.cacheID, item: uint64(c.blockIndex)}); block != nil {
 			c.run.store.counters.cacheHitCount.Add(1)
+			// A slice of a cache page keeps all of that page alive, and listings of large entries evict pages quickly.
+			if len(block) > c.run.store.options.BlockBytes*3/2 {
+				block, c.copiedBytes = bytes.Clone(block), len(block)
+			}
 			c.reader.resetBlock(block)
 			return nil
 		}
@@ -115,7 +122,10 @@ func (c *runCursor) openBlock(mayBlock bool) error {
 			cache.putItem(cacheKey{id: part.cacheID, item: uint64(c.blockIndex + index)}, block)
 		}
 	}
-	c.window, c.windowSegment, c.windowStart = blocks, part, c.blockIndex
+	c.window, c.windowSegment, c.windowStart, c.windowBytes = blocks, part, c.blockIndex, 0
+	for _, block := range blocks {
+		c.windowBytes += len(block)
+	}
 	c.reader.resetBlock(blocks[0])
 	return nil
 }

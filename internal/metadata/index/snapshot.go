@@ -127,5 +127,25 @@ func (i *Iterator) Value() []byte { return i.current.value }
 // Err returns the error that ended the iteration, or nil.
 func (i *Iterator) Err() error { return i.err }
 
+// GetHeldBytes returns the size of the blocks that the Iterator holds outside the cache.
+func (i *Iterator) GetHeldBytes() (byteCount int64) {
+	for _, source := range i.merged.sources {
+		if cursor, isRun := source.(*runCursor); isRun {
+			byteCount += int64(cursor.windowBytes + cursor.copiedBytes)
+		}
+	}
+	return byteCount
+}
+
+// ReleaseBlocks makes the Iterator unpositioned, and frees its blocks. A SeekGE of its former key returns to the same entry.
+func (i *Iterator) ReleaseBlocks() {
+	for _, source := range i.merged.sources {
+		if cursor, isRun := source.(*runCursor); isRun {
+			*cursor = runCursor{run: cursor.run, background: cursor.background}
+		}
+	}
+	i.merged.heap, i.current = nil, nil
+}
+
 // Close releases the Iterator's buffers.
 func (i *Iterator) Close() { i.merged, i.current = mergingCursor{}, nil }
