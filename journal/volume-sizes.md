@@ -21,6 +21,21 @@ The limit of 16 GiB keeps one copy at 4 minutes. The limit of volumes is now 250
 
 A `volume_size` in the file stays a fixed size. Reading it as the start of the growth would have helped old files without an edit, but would override an operator's choice.
 
+## Space overhead
+
+`scripts/steady` ran a cache of 1 GiB on three storage servers, at 1,600 writes/s for 400 s, which is five turnovers. To fit the disk, the build had every size divided by 64: volumes grew from 4 MiB, so this stands for a cache of 64 GiB.
+`interval` was 1 s and `grace_period` 5 s. Each row is one run on a busy machine, so its latencies say nothing.
+
+| Volumes | Sealed volumes at the end | Largest disk use in each later sixth | The cache's size | Disk use 60 s after everything had expired, under 20 writes/s |
+|---|---|---|---|---|
+| Fixed, 4 MiB | 166 | 2,304 to 2,345 MiB | 99% | 31 MiB |
+| Growing, to about 20 MiB | 49 | 2,363 to 2,481 MiB | 100% | 23 MiB |
+
+Growth costs 2 to 8% more disk here, for under a third of the volumes. The highest ratio of stored to live bytes was 1.14 with growth, and 1.12 and 1.16 in two runs without.
+In the last 50 s of the fixed run, 3,944 requests timed out, while the machine's load average was about 300 on 32 cores. The cause was not traced. A run of 205 s on six separate cores had no failure.
+
+No volume of 16 GiB was written. Instead a build that starts each extent just below 4 GiB passed `tenure bench check`, a drain and `tenure fsck`, with small and large objects.
+
 ## What large volumes changed elsewhere
 
 - **Headroom** came from `volume_size`. A server now takes four times its largest volume, which also stays right after the setting is lowered.
