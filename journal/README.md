@@ -6,6 +6,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 ## Commit and ownership
 
 - [Fencing an owner with only put, get, delete and list](fencing.md)
+- [Two serial syncs: copies of log batches, or groups of witnesses](log-copies.md)
 - [A takeover on a saturated cluster](takeover.md)
 - [Failure detection](failure-detection.md)
 - [Slow owners, hot shards and the pause of a handoff](slow-owners.md)

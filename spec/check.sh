@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check.sh [quick|full] [log|map|move|pipeline|quorum|retention|rollback|shard|witness]...   (default: quick, all models)
+# Usage: check.sh [quick|full] [identical|log|map|move|pipeline|quorum|retention|rollback|shard|witness]...   (default: quick, all models)
 #
 # quick checks small bounds in under two minutes; full adds the large bounds.
 # Prints one line per case. Exits with 1 if any result differs from the expected
@@ -55,6 +55,12 @@ check_case() {
 
 check_large_case() {
 	[[ $scope == quick ]] || check_case "$@"
+}
+
+check_identical() {
+	check_case identical pass
+	check_case identical part_bytes==version_bytes MUTANT_ANY_VERSION
+	check_case identical part_bytes==version_bytes MUTANT_ANY_PARTS
 }
 
 check_log() {
@@ -179,15 +185,30 @@ check_retention() {
 
 check_witness() {
 	check_case witness pass
-	check_case witness is_batch_replayed MUTANT_FENCE_GET_BEFORE_ROUND
+	check_case witness pass BATCH_COUNT=1 LIST_LENGTH=3 REQUIRED_COUNT=2 SEAL_COUNT=2
+	check_case witness pass BATCH_COUNT=1 LIST_LENGTH=3 REQUIRED_COUNT=3 WIPE
+	check_large_case witness pass LIST_LENGTH=3 REQUIRED_COUNT=2
+	check_large_case witness pass LIST_LENGTH=2 REQUIRED_COUNT=2 WIPE SEAL_COUNT=2
+	local mutant
+	for mutant in FENCE_GET_BEFORE_PROTECTION COPY_ONLY_DIGESTS NEVER_READ_COPIES COPY_BEFORE_LIST READ_TOO_FEW_WITNESSES; do
+		check_case witness 'acknowledged<=sealed_end' "MUTANT_$mutant" BATCH_COUNT=1
+	done
+	for mutant in PROTECT_WITHOUT_PREFIX HEADER_OMITS_FORMER_LIST GAPS_STAY; do
+		check_case witness 'acknowledged<=sealed_end' "MUTANT_$mutant"
+	done
+	check_case witness is_serving MUTANT_NO_SECOND_CHECK BATCH_COUNT=1
+	check_case witness 'acknowledged<=sealed_end' MUTANT_ANY_DISK_COUNTS BATCH_COUNT=1 LIST_LENGTH=2 REQUIRED_COUNT=2 WIPE
+	check_case witness dependent_batches MUTANT_COPY_BEFORE_DEPENDENCY
+	# The successor serves an acknowledged batch that the backend had lost.
+	check_case witness restored_batches PROBE_SURVIVAL BATCH_COUNT=1
 }
 
-(($# > 0)) || set -- log map move pipeline quorum retention rollback shard witness
+(($# > 0)) || set -- identical log map move pipeline quorum retention rollback shard witness
 for model in "$@"; do
 	case $model in
-	log | map | move | pipeline | quorum | retention | rollback | shard | witness) "check_$model" ;;
+	identical | log | map | move | pipeline | quorum | retention | rollback | shard | witness) "check_$model" ;;
 	*)
-		echo "unknown model '$model': expected log, map, move, pipeline, quorum, retention, rollback, shard or witness" >&2
+		echo "unknown model '$model': expected identical, log, map, move, pipeline, quorum, retention, rollback, shard or witness" >&2
 		exit 2
 		;;
 	esac

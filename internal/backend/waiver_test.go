@@ -127,13 +127,17 @@ func TestVerifyBackendComparesVerifiedBootsWithALaterRecord(t *testing.T) {
 		reader, publisher, _ := f.startPublisher(t, c, "reader")
 		requireKeys(t, reader, logPartition, []string{"old"})
 		f.addSilentWitness()
-		require.ErrorContains(t, publisher.VerifyBackend(), "no answer: storage-0, storage-1")
+		verifyBackend := func() error {
+			_, err := publisher.VerifyBackend()
+			return err
+		}
+		require.ErrorContains(t, verifyBackend(), "no answer: storage-0, storage-1")
 		f.startWitness(c, listedBootID+1, clustermap.Position{})
 		c.Sleep(3 * time.Second)
-		require.ErrorIs(t, publisher.VerifyBackend(), client.ErrRolledBack)
+		require.ErrorIs(t, verifyBackend(), client.ErrRolledBack)
 		c.restartAllWithDisks(current)
 		c.waitForCatchUp(time.Second)
 		_, publisher, _ = f.startPublisher(t, c, "later")
-		require.NoError(t, publisher.VerifyBackend())
+		require.NoError(t, verifyBackend())
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/logwitness"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/platform/rpc"
@@ -41,6 +42,8 @@ type Dependencies struct {
 	GetBusyTime func() time.Duration
 	// RecordChange may be nil. It tells the witnesses of a requested change before that is answered (R32), and blocks for a bounded time.
 	RecordChange func()
+	// LogWitnesses is nil if no log is copied (R35).
+	LogWitnesses *logwitness.Client
 	// Exit ends the process. It does not block.
 	Exit func(reason error)
 }

@@ -10,6 +10,7 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/logwitness"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/object"
@@ -22,17 +23,19 @@ const takeoverPreparationInterval = 5 * time.Second
 
 // ownershipManager admits and seals members, and decides which member owns each shard.
 type ownershipManager struct {
-	maps      mapPublisher
-	endpoint  rpc.Endpoint
-	runtime   sched.Runtime
-	backend   backend.Backend
-	options   *Options
-	logger    *slog.Logger
-	detector  *detector
-	gateways  *gatewayTable
-	sealCount *atomic.Uint64
-	self      clustermap.IncarnationID
-	startedAt time.Duration
+	maps     mapPublisher
+	endpoint rpc.Endpoint
+	runtime  sched.Runtime
+	backend  backend.Backend
+	options  *Options
+	// logWitnesses may be nil.
+	logWitnesses *logwitness.Client
+	logger       *slog.Logger
+	detector     *detector
+	gateways     *gatewayTable
+	sealCount    *atomic.Uint64
+	self         clustermap.IncarnationID
+	startedAt    time.Duration
 	// followsResignation is set if the map before the term's first named no controller, or a partitioned one.
 	followsResignation bool
 	// penaltyUntil is candidacy.penaltyUntil at the election. It is in the future if this process recently resigned with errCutOff.
@@ -156,9 +159,9 @@ func (o *ownershipManager) startSeal(member clustermap.Member, reason string) {
 // sealLog accepts any remains of a log that precedes an accepted loss (R32).
 func (o *ownershipManager) sealLog(member clustermap.Member) (commitlog.SealResult, error) {
 	if member.PrecedesLoss {
-		return commitlog.SealIncompleteLog(o.runtime, o.backend, member.Incarnation)
+		return commitlog.SealIncompleteLog(o.runtime, o.backend, o.logWitnesses, member.Incarnation)
 	}
-	result, err := commitlog.Seal(o.runtime, o.backend, member.Incarnation)
+	result, err := commitlog.Seal(o.runtime, o.backend, o.logWitnesses, member.Incarnation)
 	if err == nil {
 		err = checkSealedLog(o.maps.getMap(), member.Incarnation, result)
 	}

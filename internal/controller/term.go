@@ -87,7 +87,7 @@ func newTerm(dependencies Dependencies, options *Options, detector *detector, co
 	t.announcer = announcer{endpoint: endpoint, options: options, gateways: t.gateways}
 	t.ownership = &ownershipManager{
 		maps: t, endpoint: endpoint, runtime: runtime, backend: dependencies.Backend, options: options, logger: dependencies.Logger,
-		detector: detector, gateways: t.gateways, sealCount: &counters.sealCount, self: self, startedAt: runtime.Now(),
+		logWitnesses: dependencies.LogWitnesses, detector: detector, gateways: t.gateways, sealCount: &counters.sealCount, self: self, startedAt: runtime.Now(),
 		sealing: map[clustermap.IncarnationID]bool{}, preparedAt: map[clustermap.IncarnationID]time.Duration{}, expiredNames: map[string]bool{},
 	}
 	t.changes = &changeExecutor{

@@ -221,7 +221,7 @@ func (f *fixture) takeOver(key string) (paused *testServer) {
 	owner, other := f.findOwner(key)
 	incarnation := owner.GetReport().Incarnation
 	owner.process.Pause()
-	sealed, err := commitlog.Seal(f.process, f.memory, incarnation)
+	sealed, err := commitlog.Seal(f.process, f.memory, nil, incarnation)
 	require.NoError(f.t, err)
 	f.publishMap(func(next *clustermap.Map) {
 		next.Members = []clustermap.Member{*next.FindMember(other.GetReport().Incarnation)}

@@ -20,7 +20,7 @@ import (
 // takeOver seals the fixture's server, and assigns its shards to a new one. It applies no report to the map.
 func (f *fixture) takeOver() {
 	former := f.server
-	sealed, err := commitlog.Seal(f.client, f.store, former.GetReport().Incarnation)
+	sealed, err := commitlog.Seal(f.client, f.store, nil, former.GetReport().Incarnation)
 	require.NoError(f.t, err)
 	draft := clustermap.NewDraft(former.Watcher.GetMap())
 	draft.SealMember(former.GetReport().Incarnation, sealed.End, sealed.Checkpoints)

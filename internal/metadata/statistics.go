@@ -118,7 +118,7 @@ func (s *Server) GetStatistics() metadatarpc.Statistics {
 		return statistics
 	}
 	log := current.log.GetStatistics()
-	statistics.UnprotectedCount = log.UnprotectedCount
+	statistics.UnprotectedCount, statistics.WitnessRoundCount = log.UnprotectedCount, log.RoundCount
 	statistics.BatchCount, statistics.LogBytes, statistics.FenceCheckCount = log.CommittedSequence, log.AppendedBytes, log.FenceCheckCount
 	statistics.WaitingRequests, statistics.CommitLatency = log.WaiterCount, log.CommitLatency
 	statistics.UnflushedBytes = current.getUnflushedBytes()

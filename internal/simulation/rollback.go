@@ -78,15 +78,19 @@ func (c *cluster) checkNoLossIsReported() error {
 	return nil
 }
 
+// canRollBackBackend reports whether the backend is one replica set without a fault.
+func (c *cluster) canRollBackBackend() bool {
+	return len(c.topology.Servers) == backendrpc.ReplicaCount && c.lostHost == "" && !c.hasHiddenBackendDisks() &&
+		!slices.ContainsFunc(c.listNodes(roleBackend), func(n *node) bool {
+			return !n.isCaughtUp() || n.replicaDisk.GetFaults() != localstore.DiskFaults{}
+		})
+}
+
 // rollBackBackend takes a snapshot of all three backend disks, and mounts it a moment later under the running nodes (R32).
 // It stops the nodes that have seen nothing newer, and starts none until the current disks are back, since only a witness could warn those.
 func (c *cluster) rollBackBackend(*node) func() {
 	servers := c.listNodes(roleBackend)
-	isPossible := func() bool {
-		return len(c.topology.Servers) == backendrpc.ReplicaCount && c.lostHost == "" && !c.hasHiddenBackendDisks() &&
-			!slices.ContainsFunc(servers, func(n *node) bool { return !n.isCaughtUp() || n.replicaDisk.GetFaults() != localstore.DiskFaults{} })
-	}
-	if !isPossible() {
+	if !c.canRollBackBackend() {
 		return nil
 	}
 	var disks []*localstore.MemoryDisk
@@ -107,7 +111,7 @@ func (c *cluster) rollBackBackend(*node) func() {
 	}
 	isHealed, isRolledBack := false, false
 	c.Schedule(c.DrawDuration(0, time.Second), func() {
-		if isHealed || !isPossible() {
+		if isHealed || !c.canRollBackBackend() {
 			return
 		}
 		isRolledBack, c.delayedStarts = true, []*node{}

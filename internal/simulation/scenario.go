@@ -7,6 +7,7 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/logwitness"
 	"tenure/internal/metadata/collector"
 	"tenure/internal/node/role"
 )
@@ -187,6 +188,7 @@ func drawOptions(random *rand.Rand) role.Options {
 	index.MinRunBytes = chooseOne[int64](random, 256, 16<<10)
 	index.OrphanScanInterval = chooseOne(random, time.Second, 10*time.Second)
 
+	options.LogWitness = logwitness.Options{SegmentBytes: 16 << 10, MaxSegmentCount: 16}
 	options.Storage.ReserveBytes = 0
 	options.Storage.SealDelay = chooseOne(random, 0, 2*time.Second)
 	options.Storage.MaxOpenFiles = chooseOne(random, 2, 4096)

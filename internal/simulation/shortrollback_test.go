@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
+	"tenure/internal/platform/sched"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -109,6 +111,7 @@ func TestServerThatPausesBeforeItsWitnessesAnswerAcknowledgesNoLostCommit(t *tes
 				f.cutLinks([]string{f.writer.name}, f.listAddresses(roleStorage, roleBackend), false)
 				f.restartOnSnapshot(snapshot)
 				require.True(t, f.waitForAllShards(f.successor))
+				f.owner.mayExit = true
 				f.owner.process.Resume()
 				f.writer.process.Resume()
 				f.Sleep(5 * time.Second)
@@ -118,4 +121,91 @@ func TestServerThatPausesBeforeItsWitnessesAnswerAcknowledgesNoLostCommit(t *tes
 			})
 		})
 	}
+}
+
+// The first delete makes the owner copy its batches. The witness is one of every list of three servers, and of most lists of five.
+func TestDeleteJustBeforeARollbackAndAPowerLossOutlastsAFaultOfOneWitness(t *testing.T) {
+	t.Parallel()
+	for name, inject := range map[string]func(*cluster, *node){
+		"none": func(*cluster, *node) {}, "lost": func(c *cluster, n *node) { c.lostHost = n.getHost() }, "wiped": func(_ *cluster, n *node) { n.eraseDisk() },
+		"slow": func(_ *cluster, n *node) { n.diskDelay = 5 * time.Second },
+		"moved": func(c *cluster, _ *node) { // All of them, so the seal waits for their registration.
+			for _, n := range c.listNodes(roleStorage) {
+				n.address = n.name + "-moved"
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(4) {
+				runRollbackFixture(t, seed, 3+2*int(seed%2), func(f *rollbackFixture) {
+					snapshot := f.deleteKeyUnobserved()
+					f.cutAllPower(nil)
+					inject(f.cluster, f.listNodes(roleStorage)[seed%3])
+					f.Sleep(time.Second)
+					f.restartOnSnapshot(snapshot)
+					require.True(t, f.waitForAllShards(f.successor))
+					require.NoError(t, f.waitForSuccess("the check", func() error { return f.callGateway(f.reader, recoveryTimeout, checkKeyIsDeleted) }))
+				})
+			}
+		})
+	}
+}
+
+// deleteKeyUnobserved returns a snapshot from before the delete, since which no cluster witness has recorded anything.
+func (f *rollbackFixture) deleteKeyUnobserved() *backendSnapshot {
+	writer := &workload{cluster: f.cluster}
+	for {
+		require.NoError(f.t, f.callGateway(f.writer, recoveryTimeout, func(gateway *role.Gateway) error {
+			_, err := gateway.Store.PutObject(writer.newPayload().newInput(object.Write{Name: getName("key")}))
+			return err
+		}))
+		f.Sleep(10 * time.Millisecond)
+		snapshot, evidence := f.takeBackendSnapshot(), f.describeRollbackEvidence()
+		require.NoError(f.t, f.callGateway(f.writer, recoveryTimeout, deleteKey))
+		if f.describeRollbackEvidence() == evidence {
+			return snapshot
+		}
+	}
+}
+
+// TestSeedsWithShortRollbacks runs a tenth as many seeds as TestSeeds (R35).
+func TestSeedsWithShortRollbacks(t *testing.T) {
+	t.Parallel()
+	var rollbackCount atomic.Int64
+	runCount := max(*seedCount/10, 1)
+	_ = sched.RunParallel(sched.NewSystem(), runCount, *workerCount, func(index int) error {
+		scenario := NewScenario(*firstSeed + uint64(index))
+		scenario.BackendModel = []backend.Model{backend.ModelOrdered, backend.ModelWideColumn}[scenario.Seed%2]
+		scenario.BackendCount, scenario.HostCount, scenario.StorageCount = 3, 0, max(scenario.StorageCount, 3+int(scenario.Seed/2%4))
+		scenario.Mode, scenario.UsesOneGateway, scenario.FocusRole, scenario.FaultSelectionProbability = ModeOverlapping, false, "", 1
+		scenario.FaultNames = []string{shortRollbackName, "pause", "slow disk", "power loss"}
+		result := Run(scenario, getLogOutput())
+		if result.Err != nil {
+			t.Error(result.Err)
+		}
+		rollbackCount.Add(result.Counts["reached: backend rolled back unnoticed"])
+		return nil
+	})
+	t.Logf("%d seeds rolled the backend back %d times", runCount, rollbackCount.Load())
+	if runCount >= 20 {
+		require.Positive(t, rollbackCount.Load())
+	}
+}
+
+// The paused owner has seen the commit that the rollback removes, and so refuses the disks on which the cluster continues.
+func TestOwnerThatIsPausedAcrossARepairedRollbackJoinsAgain(t *testing.T) {
+	t.Parallel()
+	runRollbackFixture(t, 1, 3, func(f *rollbackFixture) {
+		snapshot, paused := f.deleteKeyUnobserved(), f.owner.process
+		paused.Pause()
+		f.writer.process.Crash()
+		f.restartOnSnapshot(snapshot)
+		require.True(t, f.waitForAllShards(f.successor))
+		f.Sleep(5 * time.Second)
+		f.owner.mayExit = true
+		paused.Resume()
+		require.NoError(t, f.waitForSuccess("convergence", f.checkOwnership))
+		require.NoError(t, f.callGateway(f.reader, recoveryTimeout, checkKeyIsDeleted))
+	})
 }

@@ -19,6 +19,8 @@ type Disk interface {
 	ListExtents(volume clustermap.VolumeID) ([]ExtentInfo, error)
 	// OpenExtent opens an extent for reading and writing.
 	OpenExtent(volume clustermap.VolumeID, extent uint64, create bool) (File, error)
+	// OpenJournal opens the file in which the server keeps log copies (R35). It belongs to no volume.
+	OpenJournal(create bool) (File, error)
 	// ReadCatalog returns the last catalog that was written for volume.
 	ReadCatalog(volume clustermap.VolumeID) ([]byte, error)
 	// WriteCatalog replaces a volume's catalog atomically and durably.

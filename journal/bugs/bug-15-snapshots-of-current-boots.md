@@ -42,7 +42,7 @@ Refusing the write instead would make a delete, or a takeover, fail while one of
 
 A witness that returns after that start [reports the loss](../rollback-evidence.md#a-returning-witness), which cannot prevent the wrong answers before it. The manual states this as a limit of the fault model. Bug 271 was another remainder.
 
-**Tests.** `TestSnapshotsFromTheLastSecondBeforeAPowerLossAreRefused` and `TestSnapshotsFromJustBeforeTheCreationOfABucketAreRefused` on real processes, `TestWitnessStoresEachCommitBeforeItsAnswerUnlessItsDiskStalls`,
+**Tests.** `TestSnapshotsFromTheLastSecondBeforeAPowerLossLoseNoWrite` and `TestSnapshotsFromJustBeforeTheCreationOfABucketAreRefused` on real processes, `TestWitnessStoresEachCommitBeforeItsAnswerUnlessItsDiskStalls`,
 `TestOnlyTheAnswersOfABatchWaitForItsWitnesses` and `TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots`. `TestOnlyWitnessOfAWriteReportsItsLossWhenItReturns` runs the remainder.
 
 **Cost.** Each answer to a write waits for one more call and sync. These are three alternating runs of 4 s with a first version of the fix, with all servers on three cores that other work shared:

@@ -8,6 +8,6 @@ No disk contradicted them, so a successor sealed the log and served the key. The
 **Cause.** The order was put, fence get, round, answer. A round only warns those who check the backend after it, and nothing told the owner that somebody had checked before.
 
 **Fix.** The order is put, round, fence get, answer (R4). That get comes either from boots that hold the batch, in which case every later boot is checked against the round, or it fails.
-The controller lists the ballots after its round. The lease still rests on a get right after the put, so a batch with decisions costs two gets, of which the first runs beside the round.
+The controller lists the ballots after its round. [Log copies](../log-copies.md) keep this order.
 
 **Tests.** `spec/witness.pml`, and `TestServerThatPausesBeforeItsWitnessesAnswerAcknowledgesNoLostCommit`, whose two cases failed before the fix and have one mutant each.

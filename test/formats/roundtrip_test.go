@@ -15,6 +15,7 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/logwitness"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/cluster/witness"
 	"tenure/internal/controller/controllerrpc"
@@ -71,6 +72,7 @@ func listMessages() []codec {
 		&clustermap.Deltas{}, &controllerrpc.ProbeReply{}, &controllerrpc.ShardLoads{}, &controllerrpc.Suspicion{},
 		&backendrpc.LineageRequest{}, &backendrpc.LineageReply{}, &backendrpc.WaiveRequest{},
 		&backendrpc.AcceptLossRequest{}, &witness.Record{}, &witness.Announcement{}, &witness.ExchangeRequest{}, &witness.ExchangeReply{},
+		&logwitness.AppendRequest{}, &logwitness.List{}, &logwitness.LogRequest{}, &logwitness.ObservedReply{}, &logwitness.ReadReply{}, &backendrpc.BootToken{},
 		&backendrpc.ScrubPosition{}, &collector.Usage{}, &commitlog.Checkpoint{}, &usage.BucketSize{}, &usage.Histogram{}, &usage.Table{},
 		&mapstore.Recovery{}, &admin.NodeReport{}, &admin.ProbeRequest{},
 	}

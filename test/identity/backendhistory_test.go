@@ -7,7 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,7 +40,7 @@ func (f *fixture) takeSnapshots(processes ...*localcluster.Process) (mountSnapsh
 	}
 }
 
-// waitForWitnesses returns once every storage server has saved observations that were sent after the call.
+// waitForWitnesses returns once every running storage server has saved observations that were sent after the call.
 func (f *fixture) waitForWitnesses() {
 	f.t.Helper()
 	const requiredChangeCount = 3
@@ -48,7 +50,7 @@ func (f *fixture) waitForWitnesses() {
 		for _, process := range f.GetProcesses(config.RoleStorage) {
 			current, _ := os.ReadFile(filepath.Join(process.DataDirectory, "backend-observations"))
 			contents[process.Name] = slices.CompactFunc(append(contents[process.Name], current), bytes.Equal)
-			isDone = isDone && len(contents[process.Name]) > requiredChangeCount
+			isDone = isDone && (!process.IsRunning() || len(contents[process.Name]) > requiredChangeCount)
 		}
 		return isDone, nil
 	})
@@ -181,12 +183,52 @@ func TestWitnessExposesSnapshotsOfTheCurrentBoots(t *testing.T) {
 	f.requireTwoCopies()
 }
 
-func TestSnapshotsFromTheLastSecondBeforeAPowerLossAreRefused(t *testing.T) {
+// requireRefusalOrEveryObject follows a start on snapshots. They are refused if a round has followed them, and completed from the log copies otherwise (R35).
+func (f *fixture) requireRefusalOrEveryObject() {
+	f.t.Helper()
+	var isRefused bool
+	f.waitUntil("the cluster serves, or reports the rollback", func() (bool, any) {
+		f.requireNoWrongAnswer()
+		status := f.GetAdminClient().ReadStatus()
+		isRefused = slices.ContainsFunc(status.Problems, func(problem admin.Problem) bool {
+			return problem.Kind == admin.KindNodeNotReady && strings.Contains(problem.Message, rollbackMessage)
+		})
+		return isRefused || status.Controller != "" && !status.IsClientAffected(), status.Problems
+	})
+	if f.requireNoWrongAnswer(); !isRefused {
+		f.t.Log("the cluster serves on the snapshots")
+		f.requireObjects()
+	}
+}
+
+func TestSnapshotsFromTheLastSecondBeforeAPowerLossLoseNoWrite(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{})
-	f.loseLastWrites(func() {})
-	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
+	for name, options := range map[string]localcluster.Options{"three owners": {}, "five witnesses": {MetadataServers: 1, StorageServers: 5}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, options)
+			f.loseLastWrites(func() {})
+			f.requireRefusalOrEveryObject()
+		})
+	}
+}
+
+// The first storage server to start was down during the writes, so it has no copy.
+func TestSnapshotsLoseNoWriteWhoseWitnessesStartLate(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1})
+	servers := f.GetProcesses(config.RoleStorage)
+	servers[0].Kill()
+	f.createObjects()
+	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
+	f.createObjects()
+	f.KillAll()
+	mountSnapshots()
+	f.startAllExcept(servers[1:]...)
+	time.Sleep(startDelay)
 	f.requireNoWrongAnswer()
+	f.startStopped()
+	f.requireRefusalOrEveryObject()
 }
 
 // The map, the logs and the indexes are then from two instants.

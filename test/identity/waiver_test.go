@@ -98,14 +98,14 @@ func TestWaiverStartsAClusterBesideALostHostAndOneDeadStorageServer(t *testing.T
 	f.requireObjects()
 }
 
-// The operator is wrong: the backend runs on snapshots. One witness of the later writes returns before the metadata server starts.
-func TestWaiverOverridesNoWitnessThatReturns(t *testing.T) {
-	t.Parallel()
+// waiveOnSnapshots is an operator who is wrong. One witness of the later writes returns before the metadata server starts.
+func waiveOnSnapshots(t *testing.T, beforePowerLoss func(*fixture)) *fixture {
 	f := startFixture(t, localcluster.Options{MetadataServers: 1})
 	servers, metadata := f.GetProcesses(config.RoleStorage), f.GetProcesses(config.RoleMetadata)[0]
 	servers[0].Kill()
 	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
 	f.createObjects()
+	beforePowerLoss(f)
 	f.KillAll()
 	mountSnapshots()
 	f.startAllExcept(servers[1], servers[2], metadata)
@@ -116,6 +116,17 @@ func TestWaiverOverridesNoWitnessThatReturns(t *testing.T) {
 	require.NoError(t, servers[1].Start())
 	f.waitUntil("storage-2 answers", func() (bool, any) { return f.GetAdminClient().ReadStatus().FindNode("storage-2").IsRunning(), nil })
 	f.startAllExcept(servers[2])
+	return f
+}
+
+func TestWaiverOmitsNoLogCopyOfAWitnessThatReturns(t *testing.T) {
+	t.Parallel()
+	waiveOnSnapshots(t, func(*fixture) {}).requireRefusalOrEveryObject()
+}
+
+func TestWaiverOverridesNoWitnessThatReturns(t *testing.T) {
+	t.Parallel()
+	f := waiveOnSnapshots(t, (*fixture).waitForWitnesses)
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
 	f.requireNoWrongAnswer()
 }

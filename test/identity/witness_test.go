@@ -72,6 +72,7 @@ func TestMetadataServerThatStartsBeforeMostWitnessesUsesNoOldBackend(t *testing.
 	servers[0].Kill()
 	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
 	f.createObjects()
+	f.waitForWitnesses()
 	f.KillAll()
 	mountCurrent := mountSnapshots()
 	f.startAllExcept(servers[1:]...)
@@ -141,14 +142,14 @@ func TestOnlyWitnessOfAWriteReportsItsLossWhenItReturns(t *testing.T) {
 	require.Nil(t, f.GetAdminClient().ReadStatus().FindProblem(admin.KindWritesLost))
 }
 
-// The drain would end the replica set that the witnesses' records name.
-func TestRollbackIsNoticedAfterABackendDrain(t *testing.T) {
-	t.Parallel()
+// drainAfterRollback starts the metadata server last. beforePowerLoss follows the writes that the snapshots lack.
+func drainAfterRollback(t *testing.T, beforePowerLoss func(*fixture)) *fixture {
 	f := startFixture(t, localcluster.Options{MetadataServers: 1, BackendServers: 4})
 	servers, metadata := f.GetProcesses(config.RoleBackend), f.GetProcesses(config.RoleMetadata)[0]
 	f.requireCommand("drain", servers[3].Name, "--wait", clustertest.ReadyTimeout.String())
 	mountSnapshots := f.takeSnapshots(servers...)
 	f.createObjects()
+	beforePowerLoss(f)
 	f.KillAll()
 	mountSnapshots()
 	f.startAllExcept(metadata)
@@ -159,6 +160,19 @@ func TestRollbackIsNoticedAfterABackendDrain(t *testing.T) {
 	f.requireCommand("drain", servers[0].Name, "--wait", "0")
 	time.Sleep(3 * startDelay)
 	f.startStopped()
+	return f
+}
+
+func TestRollbackOfTheLastSecondLosesNoWriteAfterABackendDrain(t *testing.T) {
+	t.Parallel()
+	drainAfterRollback(t, func(*fixture) {}).requireRefusalOrEveryObject()
+}
+
+// The drain would end the replica set that the witnesses' records name.
+func TestRollbackIsNoticedAfterABackendDrain(t *testing.T) {
+	t.Parallel()
+	f := drainAfterRollback(t, (*fixture).waitForWitnesses)
+	servers := f.GetProcesses(config.RoleBackend)
 	f.requireNoWrongAnswer()
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
 

@@ -35,14 +35,14 @@ func listLogMutants() []mutant {
 			"_, _ = coveredPrefix, coveredReplayStart; l.committed, l.committedReplayStart = l.writtenPrefix, l.writtenReplayStart; waiters, l.unchecked = append(waiters, l.unchecked...), nil").
 			setTest("internal/metadata/commitlog", "TestReadNeedsFenceGetThatStartedAfterIt"),
 		newMutant(4, "a batch commits before the earlier ones are put", "metadata/commitlog/commit.go",
-			"written.written = true", "written.written = true; l.unchecked, written.waiters = append(l.unchecked, written.waiters...), nil").
+			"	l.putCount--\n", "	l.putCount--\n	l.unchecked, written.waiters = append(l.unchecked, written.waiters...), nil\n").
 			setTest("internal/metadata/commitlog", "TestBatchWaitsForEarlierBatches"),
 		newMutant(5, "a read needs no fence get", "metadata/commitlog/log.go",
 			"	l.unchecked = append(l.unchecked, waiter)\n",
 			"	if sequence <= l.committed { l.statistics.WaiterCount--; l.runtime.Go(func() { waiter(nil) }); return }\n	l.unchecked = append(l.unchecked, waiter)\n").
 			setTest("internal/metadata/commitlog", "TestReadNeedsFenceGetThatStartedAfterIt"),
 		newMutant(5, "a read does not wait for the commit of what it saw", "metadata/commitlog/log.go",
-			"if sequence > l.writtenPrefix {", "if false {"),
+			"if sequence > l.released {", "if false {"),
 		newMutant(6, "an incarnation ignores its fence", "metadata/commitlog/commit.go", "return succeeded && !fenced", "_ = fenced; return succeeded").
 			setTest("internal/metadata/commitlog", "TestPutThatLandsAfterSealIsNotAcknowledged"),
 		newMutant(6, "a fence is deleted with its log", "metadata/commitlog/garbage.go", `Name: name}, batchPrefix, "")`, `Name: name}, "", "")`),
@@ -55,8 +55,8 @@ func listLogMutants() []mutant {
 			"checkpoint.ReplayStart = max(checkpoint.ReplayStart, l.getOpenSequence())", "").
 			setTest("internal/metadata/commitlog", "TestFirstCheckpointNeedsNoTruncatedBatch"),
 		newMutant(9, "a seal puts the fence last", "metadata/commitlog/seal.go",
-			"	if err := store.Put(partition, fenceKey, envelope.Wrap(formatVersion)); err != nil {\n		return SealResult{}, err\n	}\n",
-			"	defer func() { for store.Put(partition, fenceKey, envelope.Wrap(formatVersion)) != nil {} }()\n").
+			"	if err := s.store.Put(getPartition(s.incarnation), fenceKey, envelope.Wrap(formatVersion)); err != nil {\n		return SealResult{}, err\n	}\n",
+			"	defer func() { for s.store.Put(getPartition(s.incarnation), fenceKey, envelope.Wrap(formatVersion)) != nil {} }()\n").
 			setTest("internal/metadata/commitlog", "TestSealPutsWalkedBatchesAgain"),
 		newMutant(9, "a seal does not put the tail again", "metadata/commitlog/seal.go",
 			"return store.Put(partition, getBatchKey(committed+uint64(index)+1), tail[index])", "return nil").

@@ -1,12 +1,61 @@
 package mutants
 
 func init() {
-	const pauseTest = "TestServerThatPausesBeforeItsWitnessesAnswerAcknowledgesNoLostCommit"
-	registerMutants(
-		newMutant(4, "no fence get follows the witnesses' round", "metadata/commitlog/witness.go", "append(l.unchecked, l.unwitnessed[:coveredCount]...)",
-			"func(covered []Waiter) []Waiter { l.runtime.Go(func() { notifyWaiters(covered, nil) }); return l.unchecked }(slices.Clone(l.unwitnessed[:coveredCount]))").
-			setTest(simulationPackage, pauseTest),
-		newMutant(32, "no read follows the witnesses' round of a change", "controller/term.go",
-			"_, _, err := mapstore.ReadHighestBallot(t.dependencies.Backend); err != nil", "err := error(nil); err != nil").setTest(simulationPackage, pauseTest),
+	const (
+		pauseTest    = "TestServerThatPausesBeforeItsWitnessesAnswerAcknowledgesNoLostCommit"
+		rollbackTest = "TestRollbackAtAnyMomentIsRefusedOrLosesNoProtectedDecision"
+		survivalTest = "TestDeleteJustBeforeARollbackAndAPowerLossOutlastsAFaultOfOneWitness"
+		journalTest  = "TestAcknowledgedCopiesOutlastPowerLossesAndDiskErrorsUntilTheyAreObserved"
+		quorumTest   = "TestSealAwaitsTheWitnessesThatMayHoldTheOnlyCopies"
+		protection   = "metadata/commitlog/protection.go"
+		copies       = "metadata/commitlog/copies.go"
+		fetch        = "cluster/logwitness/fetch.go"
+		journal      = "cluster/logwitness/journal.go"
+		server       = "cluster/logwitness/server.go"
 	)
+	registerMutants(
+		newMutant(4, "no fence get follows the protection", protection, "append(l.unchecked, first.waiters...)",
+			"func(all []Waiter) []Waiter { l.runtime.Go(func() { notifyWaiters(all, nil) }); return l.unchecked }(slices.Clone(first.waiters))").
+			setTest(simulationPackage, pauseTest),
+		newMutant(35, "no read follows the round of a change", "controller/term.go",
+			"_, _, err := mapstore.ReadHighestBallot(t.dependencies.Backend); err != nil", "err := error(nil); err != nil").setTest(simulationPackage, pauseTest),
+		newMutant(35, "a server that is sealed after a rollback keeps waiting", "cluster/witness/publisher.go", "current != nil && isDeclined", "current != nil && false").
+			setTest(simulationPackage, "TestOwnerThatIsPausedAcrossARepairedRollbackJoinsAgain"),
+		newMutant(35, "restarted replicas match any boot token", "backend/client/boots.go", "return false, nil", "return true, nil").
+			setTest(simulationPackage, survivalTest),
+		newMutant(35, "a batch is copied before its list is observed", protection, " || p.selectionSequence > p.observed", "").
+			setTest("internal/metadata/commitlog", "TestRollbackJustAfterAChangeOfTheListLosesNoDecision"),
+		newMutant(35, "a header omits the former list", protection, "if hasCopies && p.sentSelection != selection {", "if false {").
+			setTest("internal/metadata/commitlog", "TestRollbackJustAfterAChangeOfTheListLosesNoDecision"),
+		newMutant(35, "one witness less suffices", "cluster/logwitness/client.go", ":= selection.RequiredCount, ", ":= selection.RequiredCount-1, ").
+			setTest("internal/metadata/commitlog", "TestAnswerWaitsForAsManyDisksAsARoundDoes"),
+	)
+	for _, m := range []mutant{
+		newMutant(35, "an answer does not wait for its copy", protection, "closed.copyState, closed.needsProtection = copyPending", "closed.copyState, closed.needsProtection = copySynced"),
+		newMutant(35, "a copy protects a batch after an unprotected one", protection, "if sequence > p.protected && first.needsProtection {",
+			"if sequence > p.protected && first.needsProtection && !slices.ContainsFunc(l.pending, func(b *pendingBatch) bool { return b.copyState == copySynced }) {"),
+		newMutant(35, "a batch is copied before its map is observed", protection, "mapVersion <= p.observedMapVersion && ", ""),
+		newMutant(35, "a batch is copied before its index is observed", protection, "l.tableSequence <= p.observed && ", ""),
+		newMutant(35, "a round observes the puts that end during it", protection, "if p.attempted = coveredPrefix;", "coveredPrefix = l.writtenPrefix\n\tif p.attempted = coveredPrefix;"),
+		newMutant(35, "no round follows a seal", copies, "s.witnesses.RecordChange()", ""),
+		newMutant(35, "a seal reads no copy", copies, "return !hasSameBoots, err", "return false && hasSameBoots, err"),
+		newMutant(35, "a seal leaves the gaps below the highest batch", copies, "sequence < highest.ReplayStart", "sequence < highest.Sequence"),
+		newMutant(35, "a seal ignores silent witnesses", copies, "err != nil && !s.precedesLoss", "false && err != nil"),
+		newMutant(35, "a seal does not check the backend again", fetch, "waivedNames, err := c.VerifyBackend()", "waivedNames, err := []string(nil), error(nil)"),
+	} {
+		registerMutants(m.setTest("internal/metadata/commitlog", rollbackTest))
+	}
+	register := func(testName string, m mutant) { registerMutants(m.setTest("internal/cluster/logwitness", testName)) }
+	register(quorumTest, newMutant(35, "an emptied witness counts as read", fetch, "hasAnswered && diskID == listed.DiskID", "hasAnswered && diskID == diskID+0"))
+	register(quorumTest, newMutant(35, "a seal reads too few witnesses", fetch, "unreadCount < l.RequiredCount", "unreadCount <= l.RequiredCount"))
+	register(journalTest, newMutant(35, "a witness overwrites live copies", journal, "if j.isLive(incarnation, sequence) {", "if false && j.isLive(incarnation, sequence) {"))
+	register(journalTest, newMutant(35, "a witness acknowledges a failed write", journal, "respond(&rpc.Empty{}, err)", "_ = err\n\t\t\trespond(&rpc.Empty{}, nil)"))
+	const retirementTest = "TestCopiesStayUntilAMapThatFollowsTheirsHasRetiredTheLog"
+	register(retirementTest, newMutant(35, "a witness drops a log at its seal", server, " && !slices.Contains(current.SealedLogs, incarnation)",
+		" && !slices.Contains(current.SealedLogs, 0)"))
+	register(retirementTest, newMutant(35, "a witness drops a log that its map precedes", server, "current.Version >= mapVersion && ", ""))
+	register("TestOnlyTheRegisteredDiskTakesCopiesAndAnyReturnsThem", newMutant(35, "another disk takes a copy", server, " || listed.DiskID != request.DiskID", ""))
+	register("TestFrameWithinAnOverwrittenBatchIsNoEntry", newMutant(35, "a key imitates a frame", "cluster/logwitness/frame.go", "!hasSameSalt || ", "false && !hasSameSalt || "))
+	register("TestSelectionOmitsServersThatLeaveOrFailAndPrefersFastOnes",
+		newMutant(35, "all copies are on one host", "cluster/logwitness/selection.go", " || !spansHosts(servers)", ""))
 }

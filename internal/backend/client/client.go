@@ -198,6 +198,10 @@ func selectReadLane(partition backend.Partition, options backend.GetOptions) rpc
 	}
 }
 
+func getReadOrigin(reply *backendrpc.GetReply) origin {
+	return origin{bootIDs: reply.BootIDs, progress: reply.Progress}
+}
+
 // Get implements backend.Backend.
 func (c *Client) Get(partition backend.Partition, key string, options backend.GetOptions) ([]byte, bool, error) {
 	encodedKey, err := backendrpc.EncodeKey(partition, key)
@@ -213,9 +217,7 @@ func (c *Client) Get(partition backend.Partition, key string, options backend.Ge
 	}
 	call := quorumCall[backendrpc.GetRequest, backendrpc.GetReply]{
 		method: backendrpc.Get, lane: selectReadLane(partition, options), group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
-		getOrigin: func(reply *backendrpc.GetReply) origin {
-			return origin{bootIDs: reply.BootIDs, progress: reply.Progress}
-		}, initialCount: quorumSize,
+		getOrigin: getReadOrigin, initialCount: quorumSize,
 	}
 	call.isBulky = call.lane == rpc.LaneData || call.lane == rpc.LaneBackground
 	if options.KnownToExist {

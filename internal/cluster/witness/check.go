@@ -182,23 +182,23 @@ func (c *Check) StartFollowing(ctx context.Context, hasActed func() bool) {
 		if refusal == nil {
 			return
 		}
-		namesRefusedBoots := func(observation backendrpc.Observation) bool {
-			return observation.Set == refusal.Set && observation.BootIDs == refusal.BootIDs
-		}
-		if !isBound || slices.ContainsFunc(c.getRecords(c.drawMetadataServers()), func(record *Record) bool {
-			return record != nil && slices.ContainsFunc(record.Observations, namesRefusedBoots)
-		}) {
+		if !isBound || hasUsedRefusedBoots(c.getRecords(c.drawMetadataServers()), refusal) {
 			c.Client.ForgetObservations()
 		}
 	})
 }
 
 func (c *Check) drawMetadataServers() []rpc.Peer {
-	if len(c.MetadataServers) <= maxWitnessCount {
-		return c.MetadataServers
+	return drawPeers(c.Endpoint.Runtime, c.MetadataServers)
+}
+
+// drawPeers returns up to maxWitnessCount of peers.
+func drawPeers(runtime sched.Runtime, peers []rpc.Peer) []rpc.Peer {
+	if len(peers) <= maxWitnessCount {
+		return peers
 	}
-	first := int(c.Endpoint.Runtime.Random() % uint64(len(c.MetadataServers)))
-	return slices.Concat(c.MetadataServers[first:], c.MetadataServers[:first])[:maxWitnessCount]
+	first := int(runtime.Random() % uint64(len(peers)))
+	return slices.Concat(peers[first:], peers[:first])[:maxWitnessCount]
 }
 
 // getRecords returns nil for a peer that does not answer.

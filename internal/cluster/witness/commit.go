@@ -9,7 +9,7 @@ import (
 	"tenure/internal/platform/rpc"
 )
 
-// This file tells the witnesses of a commit before that is acknowledged (R32). No other disk would show that two backend disks have lost it.
+// This file runs the round that protects a change of the map, or a batch without a copy (R35). No other disk would show that the backend has lost it.
 
 // commitTimeout limits what the witnesses add to an answer.
 const commitTimeout = 250 * time.Millisecond
@@ -41,6 +41,14 @@ func (f *failureSet) finishCall(peer rpc.Peer, err error) {
 		f.isProbed[peer.Name] = false
 	}
 }
+
+// CountWitnesses returns the length of the longest list of which a round needs a majority.
+func (p *Publisher) CountWitnesses(current *clustermap.Map) int {
+	return len(p.getWitnessList(current).active)
+}
+
+// RecordChange is RecordCommit for a write of the controller.
+func (p *Publisher) RecordChange() { p.RecordCommit(p.GetIncarnation()) }
 
 // RecordCommit returns once most witnesses have stored the Client's observations, or no other one can be expected to.
 // An answer also depends on the map and on the index, so it sends those of every replica set that has changed.

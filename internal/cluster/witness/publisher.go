@@ -24,26 +24,27 @@ const (
 	callTimeout       = 500 * time.Millisecond
 )
 
-// listWitnesses returns the first storage servers of current, on as many hosts as possible, and spread evenly over the zones.
+// listWitnesses returns the cluster witnesses of current.
 func listWitnesses(current *clustermap.Map, minDowntime time.Duration) (witnesses []rpc.Peer) {
-	var chosen []*clustermap.StorageServer
-	candidates := listCandidates(current, minDowntime)
-	for len(chosen) < maxWitnessCount {
+	for _, chosen := range SpreadServers(listCandidates(current, minDowntime), maxWitnessCount) {
+		witnesses = append(witnesses, chosen.GetPeer())
+	}
+	return witnesses
+}
+
+// SpreadServers returns the first count of candidates that are on as many hosts as possible, and spread evenly over the zones.
+func SpreadServers(candidates []*clustermap.StorageServer, count int) (chosen []*clustermap.StorageServer) {
+	for len(chosen) < min(count, len(candidates)) {
 		var best *clustermap.StorageServer
 		lowestOverlap := math.MaxInt
 		for _, listed := range candidates {
-			if !slices.Contains(chosen, listed) {
-				if overlap := measureOverlap(listed, chosen); overlap < lowestOverlap {
-					best, lowestOverlap = listed, overlap
-				}
+			if overlap := measureOverlap(listed, chosen); overlap < lowestOverlap && !slices.Contains(chosen, listed) {
+				best, lowestOverlap = listed, overlap
 			}
 		}
-		if best == nil {
-			break
-		}
-		chosen, witnesses = append(chosen, best), append(witnesses, best.GetPeer())
+		chosen = append(chosen, best)
 	}
-	return witnesses
+	return chosen
 }
 
 // listCandidates omits the servers that are leaving, and those without volumes that have failed for minDowntime. Nobody has to bring those back.
@@ -78,8 +79,10 @@ type PublisherDependencies struct {
 	GetIncarnation func() clustermap.IncarnationID
 	// RepairDelay is the downtime after which a server without volumes stops being a witness.
 	RepairDelay time.Duration
-	// StorageServers are those of the configuration.
-	StorageServers []rpc.Peer
+	// MetadataServers and StorageServers are the other ones of the configuration.
+	MetadataServers, StorageServers []rpc.Peer
+	// Exit, if set, ends the process. It does not block.
+	Exit func(reason error)
 }
 
 // Publisher passes the observations of a metadata server to the witnesses.
@@ -145,6 +148,9 @@ func StartPublisher(ctx context.Context, dependencies PublisherDependencies) *Pu
 			p.isDeclined.Store(isDeclined)
 			p.finishedCount.Store(round)
 			p.finished.Broadcast()
+			if current := p.Watcher.GetMap(); current != nil && isDeclined {
+				p.exitIfSealedAfterRollback(current)
+			}
 			p.wake.Wait(interval)
 		}
 	})

@@ -31,18 +31,19 @@ func (p *Publisher) installEvidenceReader() {
 }
 
 // VerifyBackend reads the witnesses again, and then fails unless every replica set holds what they have recorded. It needs their quorum or a waiver:
-// another member may have verified the boots before the last record was saved.
-func (p *Publisher) VerifyBackend() error {
+// another member may have verified the boots before the last record was saved. It returns the names that the waivers of all replicas share.
+func (p *Publisher) VerifyBackend() (waivedNames []string, err error) {
 	current := p.Watcher.GetMap()
 	if current == nil {
-		return errNoMap
+		return nil, errNoMap
 	}
 	evidence := p.collectWitnessRecords(current)
 	if err := p.Client.ReadEveryReplicaSet(); err != nil {
-		return err
+		return nil, err
 	}
-	verdict, err := checkUsedReplicas(p.Client, &rollback.Local{Map: current}, evidence)
-	return cmp.Or(err, verdict.Err)
+	local := &rollback.Local{Map: current}
+	verdict, err := checkUsedReplicas(p.Client, local, evidence)
+	return local.WaivedWitnesses, cmp.Or(err, verdict.Err)
 }
 
 // collectEvidence adds the confirmations of other members if too few witnesses answer.

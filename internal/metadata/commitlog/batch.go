@@ -10,7 +10,9 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/logwitness"
 	"tenure/internal/platform/envelope"
 )
 
@@ -58,6 +60,10 @@ type header struct {
 	TableSequence uint64
 	// Table holds the latest checkpoint of every shard, if TableSequence equals Sequence.
 	Table []Checkpoint
+	// Witnesses has each list that may hold an unobserved copy of this batch or an earlier one, or get that of the next (R35).
+	Witnesses []logwitness.List
+	// Boots names the backend processes that stored the log before the batch was closed. It is zero without Witnesses.
+	Boots backendrpc.BootToken
 }
 
 type record struct {

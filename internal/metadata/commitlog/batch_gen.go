@@ -4,6 +4,7 @@ package commitlog
 
 import (
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/logwitness"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -210,8 +211,8 @@ func (z Range) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint64(o, z.Committed)
 	o = msgp.AppendUint64(o, z.ReplayStart)
@@ -223,6 +224,19 @@ func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Table", za0001)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Witnesses)))
+	for za0002 := range z.Witnesses {
+		o, err = z.Witnesses[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Witnesses", za0002)
+			return
+		}
+	}
+	o, err = z.Boots.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Boots")
+		return
 	}
 	return
 }
@@ -293,6 +307,39 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Witnesses")
+			return
+		}
+		if zb0003 > z38816a7flimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Witnesses) >= int(zb0003) {
+			z.Witnesses = (z.Witnesses)[:zb0003]
+		} else {
+			z.Witnesses = make([]logwitness.List, zb0003)
+		}
+		for za0002 := range z.Witnesses {
+			bts, err = z.Witnesses[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witnesses", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Boots.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Boots")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -311,5 +358,10 @@ func (z *header) Msgsize() (s int) {
 	for za0001 := range z.Table {
 		s += z.Table[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Witnesses {
+		s += z.Witnesses[za0002].Msgsize()
+	}
+	s += z.Boots.Msgsize()
 	return
 }

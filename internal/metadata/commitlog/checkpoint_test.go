@@ -18,7 +18,7 @@ func TestFirstCheckpointNeedsNoTruncatedBatch(t *testing.T) {
 		}
 		f.Sleep(time.Minute)
 		require.NoError(t, f.log.WaitForCommit(f.log.SetCheckpoint(Checkpoint{Checkpoint: clustermap.Checkpoint{Shard: 1, Epoch: 2, Manifest: "opened"}, ReplayStart: staleSequence})))
-		sealed, err := Seal(f.process, f.memory, testIncarnation)
+		sealed, err := Seal(f.process, f.memory, nil, testIncarnation)
 		require.NoError(t, err)
 		states, err := ReadSealedLog(f.process, f.memory, testIncarnation, sealed.End, []clustermap.ShardID{1})
 		require.NoError(t, err)

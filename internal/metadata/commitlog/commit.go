@@ -1,9 +1,9 @@
 package commitlog
 
 import (
-	"slices"
 	"time"
 
+	"tenure/internal/cluster/logwitness"
 	"tenure/internal/platform/sched"
 )
 
@@ -40,17 +40,28 @@ func (l *Log) startWriter() {
 }
 
 func (l *Log) writeBatch() {
-	closed, batchHeader := l.closeOpenBatch()
+	var selection *logwitness.Selection
+	if l.options.LogWitnesses != nil {
+		selection = l.options.LogWitnesses.SelectWitnesses(l.partition)
+	}
+	closed, batchHeader, copyRequest := l.closeOpenBatch(selection)
+	if batchHeader.Witnesses != nil {
+		batchHeader.Boots = l.options.LogWitnesses.GetBootToken(l.partition)
+	}
 	key, value := getBatchKey(batchHeader.Sequence), encodeBatch(batchHeader, closed.records)
 	startTime := l.runtime.Now()
+	copyLateTime := startTime
+	if copyRequest != nil {
+		copyLateTime += l.sendCopy(closed, selection, copyRequest, value)
+	}
 	if l.retryUntilStopped("put log batch", func() error { return l.store.Put(l.partition, key, value) }) &&
-		l.markWritten(closed, l.runtime.Now()-startTime) {
-		l.runFenceChecks()
+		l.markWritten(closed, l.runtime.Now()-startTime, copyLateTime) {
+		l.runRounds()
 	}
 }
 
-// closeOpenBatch builds the header of the open batch by R7, and opens the next batch.
-func (l *Log) closeOpenBatch() (*pendingBatch, *header) {
+// closeOpenBatch builds the header of the open batch by R7 and R35, and opens the next batch. The request is that of planCopy.
+func (l *Log) closeOpenBatch(selection *logwitness.Selection) (*pendingBatch, *header, *logwitness.AppendRequest) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	closed := l.getOpenBatch()
@@ -68,44 +79,44 @@ func (l *Log) closeOpenBatch() (*pendingBatch, *header) {
 		batchHeader.Table = append(batchHeader.Table, l.table...)
 	}
 	closed.replayStart = batchHeader.ReplayStart
+	copyRequest := l.planCopy(closed, batchHeader, selection)
 	l.pending, l.spare = append(l.pending, l.spare), &pendingBatch{}
 	l.writerStarting = false
-	return closed, batchHeader
+	return closed, batchHeader, copyRequest
 }
 
-// markWritten records a successful put, and reports whether the caller must run the fence checks.
-func (l *Log) markWritten(written *pendingBatch, latency time.Duration) bool {
+// markWritten records a successful put, and reports whether the caller must call runRounds.
+func (l *Log) markWritten(written *pendingBatch, latency, copyLateTime time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.putLatency += (latency - l.putLatency) / latencySampleCount
-	written.written = true
+	written.written, written.copyLateTime = true, copyLateTime
 	l.putCount--
-	for l.pending[0].written {
-		first := l.pending[0]
-		l.pending = slices.Delete(l.pending, 0, 1)
+	for _, next := range l.pending[l.writtenPrefix-l.released:] {
+		if !next.written {
+			break
+		}
 		l.writtenPrefix++
-		l.writtenReplayStart = first.replayStart
-		l.pendingBytes -= len(first.records)
-		if l.needsWitnesses(l.writtenPrefix) {
-			l.queueForWitnesses(first.waiters...)
-		} else {
-			l.unchecked = append(l.unchecked, first.waiters...)
-		}
-		if clear(first.waiters); cap(first.records) <= maxSpareBytes {
-			*l.spare = pendingBatch{records: first.records[:0], waiters: first.waiters[:0]}
-		}
+		l.writtenReplayStart = next.replayStart
+		l.pendingBytes -= len(next.records)
 	}
+	l.releaseBatches()
 	l.startWriter()
-	if l.checkerRunning {
+	if l.protection.isRunning || l.released == l.writtenPrefix {
 		return false
 	}
-	l.checkerRunning = true
+	l.protection.isRunning = true
 	return true
+}
+
+// needsFenceCheck requires l.mutex. A get commits every written batch, but one that awaits its protection starts none.
+func (l *Log) needsFenceCheck() bool {
+	return len(l.unchecked) > 0 || l.committed < max(l.released, l.dueSequence)
 }
 
 // startChecker requires l.mutex.
 func (l *Log) startChecker() {
-	if !l.checkerRunning {
+	if !l.checkerRunning && l.needsFenceCheck() {
 		l.checkerRunning = true
 		l.runtime.GoOnLoop(l.runFenceChecks)
 	}
@@ -117,7 +128,7 @@ func (l *Log) runFenceChecks() {
 	var waiters []Waiter
 	for {
 		l.mutex.Lock()
-		if l.committed == l.writtenPrefix && len(l.unchecked) == 0 {
+		if !l.needsFenceCheck() {
 			l.checkerRunning = false
 			l.mutex.Unlock()
 			return
@@ -170,7 +181,7 @@ func (l *Log) retryUntilStopped(description string, call func() error) bool {
 	return false
 }
 
-// startRenewal writes an empty batch whenever the log has been idle for RenewalInterval.
+// startRenewal writes an empty batch whenever the log has been idle for RenewalInterval. It also commits those that await their protection.
 func (l *Log) startRenewal() {
 	var previousSequence uint64
 	sched.RunPeriodically(l.ctx, l.runtime, l.options.RenewalInterval/2, func() {
@@ -179,6 +190,7 @@ func (l *Log) startRenewal() {
 		if l.committed == previousSequence && l.getOpenSequence() == l.committed+1 {
 			l.requireOpenBatch()
 		}
-		previousSequence = l.committed
+		previousSequence, l.dueSequence = l.committed, l.writtenPrefix
+		l.startChecker()
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/logwitness"
 	"tenure/internal/platform/sched"
 )
 
@@ -38,8 +39,10 @@ type Options struct {
 	MaxConcurrentPuts int
 	// OverlapDelay is the age from which an uncommitted batch no longer holds back the next. No timer enforces it.
 	OverlapDelay time.Duration
-	// RecordCommit, if set, runs between the put of a batch and the fence get of its answers (R4, R32). It blocks for a bounded time.
+	// RecordCommit, if set, runs a round of the cluster witnesses (R35). It blocks for a bounded time.
 	RecordCommit func(incarnation clustermap.IncarnationID) (isRecorded bool)
+	// LogWitnesses, if set, spares most batches that round. It requires RecordCommit.
+	LogWitnesses *logwitness.Client
 }
 
 // GetDefaultOptions returns the options for a lease of 2 s.
@@ -58,8 +61,8 @@ type Statistics struct {
 	AppendedBytes     uint64
 	FenceCheckCount   uint64
 	WaiterCount       int
-	// UnprotectedCount counts the waiters that were passed on without the witnesses (R32).
-	UnprotectedCount uint64
+	// UnprotectedCount counts the waiters of batches that were released without protection, and RoundCount the calls of RecordCommit (R35).
+	UnprotectedCount, RoundCount uint64
 	// CommitLatency is the recent mean time of a put plus a fence get.
 	CommitLatency time.Duration
 }
@@ -67,7 +70,7 @@ type Statistics struct {
 // Waiter receives nil once its answer may be sent, or ErrFenced. It must not block.
 type Waiter func(error)
 
-// pendingBatch is a batch that is open, or is not yet part of the prefix of successful puts.
+// pendingBatch is a batch that is open, or is not yet released.
 type pendingBatch struct {
 	records     []byte
 	waiters     []Waiter
@@ -75,6 +78,10 @@ type pendingBatch struct {
 	// required is set once the batch must be written, even if it has no records.
 	required bool
 	written  bool
+	// needsProtection is false for a batch on which no answer and no copy depends. copyLateTime is set with written.
+	needsProtection bool
+	copyState       copyState
+	copyLateTime    time.Duration
 }
 
 // Log is the writer of one incarnation's log. It is safe for concurrent use.
@@ -95,17 +102,17 @@ type Log struct {
 	mutex sync.Mutex
 	// writtenPrefix is the highest n such that batches 1..n have all been put.
 	writtenPrefix uint64
-	// pending[i] is batch writtenPrefix+1+i. The last element is the open batch.
+	// released is the last batch whose waiters have moved to unchecked. It is at most writtenPrefix.
+	released uint64
+	// pending[i] is batch released+1+i. The last element is the open batch.
 	pending []*pendingBatch
 	// spare is the next open batch. It has the buffers of a written one, which are still in the processor's cache.
 	spare *pendingBatch
 	// unchecked holds the waiters that need only a fence get that has not yet started.
 	unchecked []Waiter
-	// unwitnessed holds those that first need a call of Options.RecordCommit that has not yet started.
-	unwitnessed []Waiter
-	// witnessed is the last batch that such a call has covered.
-	witnessed       uint64
-	recorderRunning bool
+	// dueSequence is the last batch that the lease needs committed, although it may not be released.
+	dueSequence uint64
+	protection  protection
 	// writtenReplayStart and committedReplayStart are from the headers of batches writtenPrefix and committed.
 	writtenReplayStart, committedReplayStart uint64
 	committed                                uint64
@@ -121,7 +128,7 @@ type Log struct {
 func Start(ctx context.Context, runtime sched.Runtime, store backend.Backend, incarnation clustermap.IncarnationID, options Options, logger *slog.Logger) *Log {
 	log := &Log{
 		runtime: runtime, store: store, incarnation: incarnation, partition: getPartition(incarnation), options: options, logger: logger,
-		pending: []*pendingBatch{{}}, spare: &pendingBatch{},
+		pending: []*pendingBatch{{}}, spare: &pendingBatch{}, protection: protection{copyEnded: runtime.NewSignal()},
 	}
 	log.ctx, log.cancel = context.WithCancel(ctx)
 	log.startRenewal()
@@ -157,7 +164,7 @@ func (l *Log) Append(shard clustermap.ShardID, payload []byte, waiter Waiter) (u
 	return l.getOpenSequence(), nil
 }
 
-// Confirm calls waiter once batch sequence is committed and a fence get that
+// Confirm calls waiter once batch sequence is committed and protected, and a fence get that
 // started after this call has returned absent (R5). sequence is 0, or a result
 // of Append or SetCheckpoint.
 func (l *Log) Confirm(sequence uint64, waiter Waiter) {
@@ -169,13 +176,9 @@ func (l *Log) Confirm(sequence uint64, waiter Waiter) {
 	}
 	defer l.mutex.Unlock()
 	l.addWaiters(1)
-	if sequence > l.writtenPrefix {
-		target := l.pending[sequence-l.writtenPrefix-1]
+	if sequence > l.released {
+		target := l.pending[sequence-l.released-1]
 		target.waiters = append(target.waiters, waiter)
-		return
-	}
-	if l.needsWitnesses(sequence) {
-		l.queueForWitnesses(waiter)
 		return
 	}
 	l.unchecked = append(l.unchecked, waiter)
@@ -253,8 +256,8 @@ func (l *Log) GetStatistics() Statistics {
 func (l *Log) Stop() {
 	l.mutex.Lock()
 	l.cancel()
-	waiters := slices.Concat(l.unchecked, l.unwitnessed)
-	l.unchecked, l.unwitnessed = nil, nil
+	waiters := l.unchecked
+	l.unchecked = nil
 	for _, pending := range l.pending {
 		waiters = append(waiters, pending.waiters...)
 		pending.waiters = nil
@@ -271,7 +274,7 @@ func notifyWaiters(waiters []Waiter, err error) {
 
 func (l *Log) getOpenBatch() *pendingBatch { return l.pending[len(l.pending)-1] }
 
-func (l *Log) getOpenSequence() uint64 { return l.writtenPrefix + uint64(len(l.pending)) }
+func (l *Log) getOpenSequence() uint64 { return l.released + uint64(len(l.pending)) }
 
 // findCheckpoint requires table to be sorted by Shard.
 func findCheckpoint(table []Checkpoint, shard clustermap.ShardID) (int, bool) {

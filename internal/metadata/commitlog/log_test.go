@@ -52,7 +52,7 @@ func (f *fixture) appendPayload(payload string) *[]error {
 }
 
 func (f *fixture) sealAndReplay(store backend.Backend) (manifest string, payloads []string) {
-	sealed, err := Seal(f.process, store, testIncarnation)
+	sealed, err := Seal(f.process, store, nil, testIncarnation)
 	require.NoError(f.t, err)
 	states, err := ReadSealedLog(f.process, store, testIncarnation, sealed.End, []clustermap.ShardID{0})
 	require.NoError(f.t, err)
@@ -186,7 +186,7 @@ func TestRetiredLogCollectorEmptiesEveryRetiredLogAndNoOther(t *testing.T) {
 		retired := make([]clustermap.IncarnationID, pageCount*retiredLogPageSize)
 		for index := range retired {
 			retired[index] = clustermap.IncarnationID(f.process.Random())
-			_, err := Seal(f.process, f.memory, retired[index])
+			_, err := Seal(f.process, f.memory, nil, retired[index])
 			require.NoError(t, err)
 			require.NoError(t, RetireLog(f.memory, retired[index]))
 		}
@@ -208,7 +208,7 @@ func TestMissingBatchIsAnError(t *testing.T) {
 		lostKey := getBatchKey(f.log.GetOpenSequence())
 		f.appendPayload("lost")
 		f.Sleep(time.Second)
-		sealed, err := Seal(f.process, f.memory, testIncarnation)
+		sealed, err := Seal(f.process, f.memory, nil, testIncarnation)
 		require.NoError(t, err)
 		require.NoError(t, f.memory.Delete(getPartition(testIncarnation), lostKey))
 		_, err = ReadSealedLog(f.process, f.memory, testIncarnation, sealed.End, []clustermap.ShardID{0})

@@ -8,14 +8,15 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/logwitness"
 	"tenure/internal/platform/sched"
 )
 
 // This file reads a log that precedes an accepted loss, and may therefore lack any batch (R32).
 
-// SealIncompleteLog is Seal, except that a log which lacks a committed batch ends at its highest one.
-func SealIncompleteLog(runtime sched.Runtime, store backend.Backend, incarnation clustermap.IncarnationID) (SealResult, error) {
-	result, err := Seal(runtime, store, incarnation)
+// SealIncompleteLog is Seal, except that it awaits no witness, and that a log which lacks a committed batch ends at its highest one.
+func SealIncompleteLog(runtime sched.Runtime, store backend.Backend, witnesses *logwitness.Client, incarnation clustermap.IncarnationID) (SealResult, error) {
+	result, err := (&seal{runtime: runtime, store: store, witnesses: witnesses, incarnation: incarnation, precedesLoss: true}).run()
 	if !errors.Is(err, backend.ErrMissing) {
 		return result, err
 	}

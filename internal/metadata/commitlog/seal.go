@@ -1,11 +1,13 @@
 package commitlog
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/logwitness"
 	"tenure/internal/platform/envelope"
 	"tenure/internal/platform/sched"
 )
@@ -24,24 +26,56 @@ type SealResult struct {
 	Checkpoints []clustermap.Checkpoint
 }
 
-// Seal fences incarnation and finds the end of its log, by steps (a) to (d) of R9.
-func Seal(runtime sched.Runtime, store backend.Backend, incarnation clustermap.IncarnationID) (SealResult, error) {
-	result, err := sealLog(runtime, store, incarnation)
+// seal is one attempt to end the log of incarnation.
+type seal struct {
+	runtime     sched.Runtime
+	store       backend.Backend
+	witnesses   *logwitness.Client
+	incarnation clustermap.IncarnationID
+	// precedesLoss means that an operator has given up what the backend and the witnesses that answer lack (R32).
+	precedesLoss bool
+}
+
+// Seal fences incarnation and finds the end of its log, by steps (a) to (d) of R9. witnesses is nil if no log is copied.
+func Seal(runtime sched.Runtime, store backend.Backend, witnesses *logwitness.Client, incarnation clustermap.IncarnationID) (SealResult, error) {
+	return (&seal{runtime: runtime, store: store, witnesses: witnesses, incarnation: incarnation}).run()
+}
+
+func (s *seal) run() (SealResult, error) {
+	result, err := s.fenceAndFindEnd()
+	if err == nil && s.witnesses != nil {
+		err = s.protectEnd()
+	}
 	if err != nil {
-		return SealResult{}, fmt.Errorf("seal log of incarnation %s: %w", incarnation, err)
+		return SealResult{}, fmt.Errorf("seal log of incarnation %s: %w", s.incarnation, err)
 	}
 	return result, nil
 }
 
-func sealLog(runtime sched.Runtime, store backend.Backend, incarnation clustermap.IncarnationID) (SealResult, error) {
-	partition := getPartition(incarnation)
-	if err := store.Put(partition, fenceKey, envelope.Wrap(formatVersion)); err != nil {
+func (s *seal) fenceAndFindEnd() (SealResult, error) {
+	if err := s.store.Put(getPartition(s.incarnation), fenceKey, envelope.Wrap(formatVersion)); err != nil {
 		return SealResult{}, err
 	}
-	committed, err := readHighestCommitted(store, incarnation)
+	highest, err := readHighestHeader(s.store, s.incarnation)
 	if err != nil {
 		return SealResult{}, err
 	}
+	result, walkErr := s.findEnd(highest.Committed) // A copy may supply a batch that it misses.
+	if mayLack, err := s.mayLackCopiedBatches(highest); err != nil || !mayLack {
+		return result, cmp.Or(err, walkErr)
+	}
+	if err := s.restoreCopies(highest); err != nil {
+		return SealResult{}, err
+	}
+	if highest, err = readHighestHeader(s.store, s.incarnation); err != nil {
+		return SealResult{}, err
+	}
+	return s.findEnd(highest.Committed)
+}
+
+// findEnd walks the batches after committed, and puts them again.
+func (s *seal) findEnd(committed uint64) (SealResult, error) {
+	runtime, store, partition := s.runtime, s.store, getPartition(s.incarnation)
 	tail, err := readTail(runtime, store, partition, committed)
 	result := SealResult{End: committed + uint64(len(tail))}
 	if err != nil || result.End == 0 {
@@ -92,27 +126,27 @@ func readTail(runtime sched.Runtime, store backend.Backend, partition backend.Pa
 	}
 }
 
-// readHighestCommitted returns Committed from the header of the highest batch, or 0 for an empty log.
-func readHighestCommitted(store backend.Backend, incarnation clustermap.IncarnationID) (uint64, error) {
+// readHighestHeader returns the header of the highest batch, which is zero for an empty log.
+func readHighestHeader(store backend.Backend, incarnation clustermap.IncarnationID) (*header, error) {
 	for range maxListAttempts {
 		highest, err := GetHighestSequence(store, incarnation)
 		if err != nil || highest == 0 {
-			return 0, err
+			return &header{}, err
 		}
 		value, found, err := store.Get(getPartition(incarnation), getBatchKey(highest), backend.GetOptions{})
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		if !found {
 			continue
 		}
 		highestBatch, err := decodeBatch(highest, value)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		return highestBatch.Committed, nil
+		return &highestBatch.header, nil
 	}
-	return 0, fmt.Errorf("the highest listed batch read absent %d times: %w", maxListAttempts, backend.ErrMissing)
+	return nil, fmt.Errorf("the highest listed batch read absent %d times: %w", maxListAttempts, backend.ErrMissing)
 }
 
 // GetHighestSequence returns the highest batch that a list of the log shows, or

@@ -51,7 +51,7 @@ func runSuccessors(t *testing.T, test func(*successorSet)) {
 
 // requireReplay seals the log, and requires that each of the first count successors reads all records of its shard.
 func (s *successorSet) requireReplay(count int) {
-	sealed, err := Seal(s.process, s.memory, testIncarnation)
+	sealed, err := Seal(s.process, s.memory, nil, testIncarnation)
 	require.NoError(s.t, err)
 	require.NoError(s.t, sched.RunParallel(s.process, count, count, func(index int) error {
 		shard := clustermap.ShardID(index)

@@ -275,12 +275,13 @@ type Statistics struct {
 	// PatchCount counts applied patches, and PatchGroupCount the bodies that were stored for them.
 	PatchCount      uint64
 	PatchGroupCount uint64
-	// UnprotectedCount, BatchCount, LogBytes and FenceCheckCount start with the incarnation.
-	UnprotectedCount uint64
-	BatchCount       uint64
-	LogBytes         uint64
-	FenceCheckCount  uint64
-	WaitingRequests  int
+	// UnprotectedCount, WitnessRoundCount, BatchCount, LogBytes and FenceCheckCount start with the incarnation.
+	UnprotectedCount  uint64
+	WitnessRoundCount uint64
+	BatchCount        uint64
+	LogBytes          uint64
+	FenceCheckCount   uint64
+	WaitingRequests   int
 	// CommitLatency is the recent mean time of a log put plus a fence get.
 	CommitLatency  time.Duration
 	UnflushedBytes uint64

@@ -1683,9 +1683,9 @@ func (z *Scan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 23
+	// map header, size 24
 	// string "Incarnation"
-	o = append(o, 0xde, 0x0, 0x17, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = append(o, 0xde, 0x0, 0x18, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	// string "MapVersion"
 	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -1720,6 +1720,9 @@ func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "UnprotectedCount"
 	o = append(o, 0xb0, 0x55, 0x6e, 0x70, 0x72, 0x6f, 0x74, 0x65, 0x63, 0x74, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.UnprotectedCount)
+	// string "WitnessRoundCount"
+	o = append(o, 0xb1, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x52, 0x6f, 0x75, 0x6e, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.WitnessRoundCount)
 	// string "BatchCount"
 	o = append(o, 0xaa, 0x42, 0x61, 0x74, 0x63, 0x68, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.BatchCount)
@@ -1866,6 +1869,12 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "UnprotectedCount")
 				return
 			}
+		case "WitnessRoundCount":
+			z.WitnessRoundCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WitnessRoundCount")
+				return
+			}
 		case "BatchCount":
 			z.BatchCount, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -2002,7 +2011,7 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Statistics) Msgsize() (s int) {
-	s = 3 + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 14 + msgp.IntSize + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Uint64Size + 16 + msgp.Uint64Size + 17 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 16 + msgp.Uint64Size + 16 + msgp.IntSize + 14 + msgp.DurationSize + 15 + msgp.Uint64Size + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 14 + msgp.StringPrefixSize + len(z.RecentFailure) + 8 + msgp.ArrayHeaderSize
+	s = 3 + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 14 + msgp.IntSize + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Uint64Size + 16 + msgp.Uint64Size + 17 + msgp.Uint64Size + 18 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 16 + msgp.Uint64Size + 16 + msgp.IntSize + 14 + msgp.DurationSize + 15 + msgp.Uint64Size + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 14 + msgp.StringPrefixSize + len(z.RecentFailure) + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.HotKeys {
 		s += 1 + 7 + msgp.Uint32Size + 4 + msgp.StringPrefixSize + len(z.HotKeys[za0001].Key) + 18 + msgp.Float64Size
 	}

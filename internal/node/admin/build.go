@@ -34,6 +34,7 @@ func (s *snapshot) buildStatus() *Status {
 	if s.controller != nil {
 		status.Limits = ListLimits(s.controller.Limits, s.placement)
 		status.addOwnership(s.controller)
+		status.addUnprotectedAnswers(s)
 		status.addStorage(s.controller)
 		status.markDrains(s.controller.DrainedNames)
 	}
@@ -101,6 +102,15 @@ func (s *Status) addNodes(probed []nodeSnapshot) {
 		s.Nodes, s.nodeIndexes[node.Name] = append(s.Nodes, node), index
 	}
 	s.Traffic, s.Refusals = mergeTraffic(windows), mergeRefusals(windows)
+}
+
+// addUnprotectedAnswers follows addOwnership.
+func (s *Status) addUnprotectedAnswers(source *snapshot) {
+	for _, node := range source.nodes {
+		if metadata := s.FindNode(node.Name).Metadata; metadata != nil && node.owner != nil {
+			metadata.UnprotectedAnswers = node.owner.UnprotectedCount
+		}
+	}
 }
 
 func (s *Status) addOwnership(controller *controllerrpc.Status) {

@@ -133,6 +133,8 @@ type MetadataStatus struct {
 	Slow bool `json:"slow"`
 	// LatePingRatio is the share of the gateways' recent pings that the member answered late.
 	LatePingRatio float64 `json:"late_ping_ratio"`
+	// UnprotectedAnswers counts the answers of the incarnation that too few witnesses had recorded (R35).
+	UnprotectedAnswers uint64 `json:"unprotected_answers"`
 }
 
 // StorageStatus is the state of a storage server that the map lists.

@@ -7,12 +7,14 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/backend"
 	backendclient "tenure/internal/backend/client"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/identity"
+	"tenure/internal/cluster/logwitness"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/cluster/witness"
 	"tenure/internal/controller"
@@ -65,6 +67,7 @@ type Options struct {
 	Gateway          gateway.Options
 	API              api.Options
 	Collector        collector.Options
+	LogWitness       logwitness.Options
 }
 
 // GetDefaultOptions returns the production options.
@@ -79,6 +82,7 @@ func GetDefaultOptions() Options {
 		Gateway:          gateway.GetDefaultOptions(),
 		API:              api.GetDefaultOptions(),
 		Collector:        collector.GetDefaultOptions(),
+		LogWitness:       logwitness.GetDefaultOptions(),
 	}
 }
 
@@ -147,28 +151,27 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	}
 	identity.ServeWatcher(environment.Endpoint, started.Watcher)
 	mapstore.HandleRelayedReads(environment.Endpoint, environment.Backend)
-	var publisher *witness.Publisher // It is set before the server can join, and so before any commit.
+	var server atomic.Pointer[metadata.Server]
 	var recordChange func()
 	if environment.BackendClient != nil {
-		options.Metadata.Log.RecordCommit = func(incarnation clustermap.IncarnationID) bool { return publisher.RecordCommit(incarnation) }
+		publisher := startPublisher(ctx, environment, started.Watcher, &server, options)
+		recordChange = publisher.RecordChange
+		options.Metadata.Log.RecordCommit = publisher.RecordCommit
+		options.Metadata.Log.LogWitnesses = logwitness.NewClient(logwitness.ClientDependencies{
+			Endpoint: environment.Endpoint, Watcher: started.Watcher, Backend: environment.BackendClient, ClusterWitnesses: publisher,
+		}, options.LogWitness)
 	}
 	patchData := extent.NewClient(ctx, environment.Endpoint, started.Watcher, getPatchExtentOptions(options.Extent), environment.Logger)
 	started.Server = metadata.Start(ctx, metadata.Dependencies{
 		Endpoint: environment.Endpoint, Backend: environment.Backend, BackendHints: environment.BackendHints, Watcher: started.Watcher, Logger: environment.Logger,
 		Data: patchData,
 	}, options.Metadata)
-	if environment.BackendClient != nil {
-		publisher = witness.StartPublisher(ctx, witness.PublisherDependencies{
-			Endpoint: environment.Endpoint, Watcher: started.Watcher, Client: environment.BackendClient, RepairDelay: options.Controller.RepairDelay,
-			StorageServers: environment.StorageServers,
-			GetIncarnation: func() clustermap.IncarnationID { return started.Server.GetReport().Incarnation },
-		})
-		recordChange = func() { publisher.RecordCommit(publisher.GetIncarnation()) }
-	}
+	server.Store(started.Server)
 	options.Controller.RequestAgeLimit = options.Metadata.RequestAgeLimit
 	started.Controller = controller.Start(ctx, controller.Dependencies{
 		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher,
-		Node: environment.Node, Owner: started.Server, Logger: environment.Logger, Exit: environment.Exit, GetBusyTime: environment.GetBusyTime, RecordChange: recordChange,
+		Node: environment.Node, Owner: started.Server, Logger: environment.Logger, Exit: environment.Exit, GetBusyTime: environment.GetBusyTime,
+		RecordChange: recordChange, LogWitnesses: options.Metadata.Log.LogWitnesses,
 	}, options.Controller)
 	// The collector reads each body once.
 	options.Extent.CacheBytes = 0
@@ -184,6 +187,21 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 		Name: environment.Node.Name, Logger: environment.Logger,
 	}, options.Collector)
 	return started
+}
+
+// startPublisher precedes the start of server, and so its first commit. Until then the Publisher names no incarnation.
+func startPublisher(ctx context.Context, environment Environment, watcher clustermap.Watcher, server *atomic.Pointer[metadata.Server], options Options,
+) *witness.Publisher {
+	return witness.StartPublisher(ctx, witness.PublisherDependencies{
+		Endpoint: environment.Endpoint, Watcher: watcher, Client: environment.BackendClient, RepairDelay: options.Controller.RepairDelay,
+		MetadataServers: environment.MetadataServers, StorageServers: environment.StorageServers, Exit: environment.Exit,
+		GetIncarnation: func() clustermap.IncarnationID {
+			if started := server.Load(); started != nil {
+				return started.GetReport().Incarnation
+			}
+			return 0
+		},
+	})
 }
 
 // Stop hands the server's shards over within timeout, and then stores what their next owners need. Call it before the process exits.
@@ -230,6 +248,11 @@ func StartStorage(ctx context.Context, environment Environment, disk storage.Dis
 		started.Witness = witness.Serve(dependencies)
 		started.Witness.StartLossCheck(ctx, environment.BackendClient)
 		witness.StartAnnouncing(ctx, environment.Endpoint, started.Watcher, environment.Node.GetPeer(), diskIdentity)
+		logwitness.Serve(ctx, logwitness.ServerDependencies{
+			Endpoint: environment.Endpoint, Watcher: started.Watcher, Logger: environment.Logger, Name: environment.Node.Name, BootID: bootID,
+			GetDiskID: func() clustermap.DiskID { return diskIdentity.GetDisk().ID },
+			OpenFile:  func(create bool) (logwitness.File, error) { return disk.OpenJournal(create) },
+		}, options.LogWitness)
 	}
 	started.Server = storage.Start(ctx, storage.Dependencies{
 		Endpoint: environment.Endpoint.WithRelays(clustermap.ListRelays(started.Watcher)), // Seals, reads and restores are safe to repeat.

@@ -28,6 +28,7 @@ const (
 	// catalogName is the file name that format 1 gave to a catalog.
 	catalogName  = "manifest"
 	probeName    = "probe"
+	journalName  = "log-copies"
 	extentSuffix = ".extent"
 )
 
@@ -121,14 +122,27 @@ func (d *Disk) ListExtents(volume clustermap.VolumeID) ([]storage.ExtentInfo, er
 
 // OpenExtent implements storage.Disk.
 func (d *Disk) OpenExtent(volume clustermap.VolumeID, extent uint64, create bool) (storage.File, error) {
-	directory, flags := d.getVolumePath(volume), 0
 	if create {
-		flags = os.O_CREATE
 		if err := d.createVolumeDirectory(volume); err != nil {
 			return nil, err
 		}
 	}
-	path := filepath.Join(directory, fmt.Sprintf("%016x%s", extent, extentSuffix))
+	return d.openFile(filepath.Join(d.getVolumePath(volume), fmt.Sprintf("%016x%s", extent, extentSuffix)), create)
+}
+
+// OpenJournal implements storage.Disk.
+func (d *Disk) OpenJournal(create bool) (storage.File, error) {
+	if err := d.checkDirectory(); err != nil {
+		return nil, err
+	}
+	return d.openFile(filepath.Join(filepath.Dir(d.directory), journalName), create)
+}
+
+func (d *Disk) openFile(path string, create bool) (storage.File, error) {
+	flags := 0
+	if create {
+		flags = os.O_CREATE
+	}
 	file, err := d.queue.OpenFile(path, flags)
 	if err != nil {
 		return nil, d.confirmAbsence(err)

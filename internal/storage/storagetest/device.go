@@ -40,6 +40,8 @@ type Device struct {
 	mountCount    int
 	identity      identity.Disk
 	volumes       map[clustermap.VolumeID]*volumeState
+	// journal is nil until it is created. It takes none of the capacity.
+	journal *extentState
 }
 
 type volumeState struct {
@@ -55,10 +57,23 @@ type extentState struct {
 	isUnlinked        bool
 }
 
+func newExtentState() *extentState {
+	return &extentState{synced: map[int64][]byte{}, unsynced: map[int64][]byte{}}
+}
+
+// cloneSynced returns nil for nil.
+func (e *extentState) cloneSynced() *extentState {
+	if e == nil {
+		return nil
+	}
+	return &extentState{synced: maps.Clone(e.synced), unsynced: map[int64][]byte{}}
+}
+
 // Snapshot is the synced contents of a Device at one time.
 type Snapshot struct {
 	identity identity.Disk
 	volumes  map[clustermap.VolumeID]*volumeState
+	journal  *extentState
 }
 
 // NewDevice returns an empty Device.
@@ -94,7 +109,7 @@ func (d *Device) LosePower(random func() uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.mountCount++
-	d.visitExtents(func(extent *extentState) {
+	loseUnsynced := func(extent *extentState) {
 		for _, index := range slices.Sorted(maps.Keys(extent.unsynced)) {
 			switch random() % 3 {
 			case 0:
@@ -107,14 +122,17 @@ func (d *Device) LosePower(random func() uint64) {
 			}
 		}
 		clear(extent.unsynced)
-	})
+	}
+	if d.visitExtents(loseUnsynced); d.journal != nil {
+		loseUnsynced(d.journal)
+	}
 }
 
 // TakeSnapshot returns the synced contents.
 func (d *Device) TakeSnapshot() Snapshot {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return Snapshot{identity: d.identity, volumes: cloneSynced(d.volumes)}
+	return Snapshot{identity: d.identity, volumes: cloneSynced(d.volumes), journal: d.journal.cloneSynced()}
 }
 
 // RollBack unmounts the device, and replaces its contents with snapshot.
@@ -122,7 +140,7 @@ func (d *Device) RollBack(snapshot Snapshot) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.mountCount++
-	d.identity, d.volumes = snapshot.identity, cloneSynced(snapshot.volumes)
+	d.identity, d.volumes, d.journal = snapshot.identity, cloneSynced(snapshot.volumes), snapshot.journal.cloneSynced()
 }
 
 // Wipe unmounts the device, and erases it.
@@ -249,7 +267,7 @@ func cloneSynced(volumes map[clustermap.VolumeID]*volumeState) map[clustermap.Vo
 	for volumeID, volume := range volumes {
 		cloned[volumeID] = &volumeState{catalog: volume.catalog, extents: map[uint64]*extentState{}}
 		for extentID, extent := range volume.extents {
-			cloned[volumeID].extents[extentID] = &extentState{synced: maps.Clone(extent.synced), unsynced: map[int64][]byte{}}
+			cloned[volumeID].extents[extentID] = extent.cloneSynced()
 		}
 	}
 	return cloned

@@ -79,9 +79,22 @@ func (d *disk) OpenExtent(volumeID clustermap.VolumeID, extentID uint64, create 
 			if !create {
 				return fs.ErrNotExist
 			}
-			device.addVolume(volumeID).extents[extentID] = &extentState{synced: map[int64][]byte{}, unsynced: map[int64][]byte{}}
+			device.addVolume(volumeID).extents[extentID] = newExtentState()
 		}
 		opened = &file{disk: d, extent: device.volumes[volumeID].extents[extentID]}
+		return nil
+	})
+	return opened, err
+}
+
+func (d *disk) OpenJournal(create bool) (opened storage.File, err error) {
+	err = d.runOperation(OperationMetadata, func(device *Device) error {
+		if device.journal == nil && !create {
+			return fs.ErrNotExist
+		} else if device.journal == nil {
+			device.journal = newExtentState()
+		}
+		opened = &file{disk: d, extent: device.journal}
 		return nil
 	})
 	return opened, err

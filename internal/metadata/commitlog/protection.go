@@ -1,0 +1,174 @@
+package commitlog
+
+import (
+	"slices"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/logwitness"
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/sched"
+)
+
+// This file holds back the answers of a batch until it is protected against a rollback of the backend (R35).
+// Most batches are copied to the log witnesses beside their put. The others need a round of the cluster witnesses after it.
+
+const (
+	// maxUnobservedAge bounds the time for which a log holds segments of its witnesses' journals while no new map causes a round.
+	maxUnobservedAge = 3 * time.Second
+	// entryOverheadBytes is about what a header without a table adds to a copy.
+	entryOverheadBytes = 256
+)
+
+// protection is guarded by Log.mutex. Invariant: observed <= protected <= Log.writtenPrefix, and observed <= attempted.
+type protection struct {
+	// observed is the last batch whose put a successful round has followed, observedMapVersion the map at its start, and observedTime its end.
+	observed           uint64
+	observedMapVersion clustermap.Version
+	observedTime       time.Duration
+	// attempted is the last batch whose put any finished round has followed.
+	attempted uint64
+	// protected is the highest n such that each of the batches 1..n is put, and is observed or copied.
+	protected uint64
+	// The headers from selectionSequence on name selection, which may be nil.
+	selection         *logwitness.Selection
+	selectionSequence uint64
+	// sentSequence is the last batch whose copy was sent, to sentSelection. unobservedBytes were sent since the start of the last successful round.
+	sentSelection   *logwitness.Selection
+	sentSequence    uint64
+	unobservedBytes int
+	// isRunning is set while a task is in runRounds, where copyEnded wakes it.
+	isRunning bool
+	copyEnded sched.Signal
+}
+
+// copyState is the progress of the copy of one batch.
+type copyState uint8
+
+const (
+	copyAbsent  copyState = iota // It was not sent, or has failed.
+	copyPending                  // It is synced or has failed within a bounded time.
+	copySynced
+)
+
+// planCopy names in batchHeader each list that may hold unobserved copies. It returns the request of the batch's own copy, or nil.
+// selection may be nil. It requires l.mutex.
+func (l *Log) planCopy(closed *pendingBatch, batchHeader *header, selection *logwitness.Selection) *logwitness.AppendRequest {
+	p, witnesses := &l.protection, l.options.LogWitnesses
+	isEmpty, hasCopies := len(closed.records) == 0 && l.tableSequence != batchHeader.Sequence, p.sentSequence > p.observed
+	closed.needsProtection = l.options.RecordCommit != nil && (!isEmpty || hasCopies)
+	if witnesses == nil {
+		return nil
+	}
+	// A seal puts a copy into a backend that holds only what is observed. So that must include the maps and the indexes to which the batch refers.
+	mapVersion := witnesses.Watcher.GetMap().Version
+	mayCopy := mapVersion <= p.observedMapVersion && l.tableSequence <= p.observed && p.protected >= l.released &&
+		len(closed.records) <= witnesses.GetMaxBatchBytes() && p.unobservedBytes < witnesses.GetMaxUnobservedBytes() &&
+		l.runtime.Now()-p.observedTime < maxUnobservedAge
+	if isEmpty && !mayCopy { // The log stops using its witnesses until it has a decision, so an idle one costs them nothing.
+		selection = nil
+	}
+	if selection != p.selection {
+		p.selection, p.selectionSequence = selection, batchHeader.Sequence
+	}
+	if hasCopies && p.sentSelection != selection {
+		batchHeader.Witnesses = append(batchHeader.Witnesses, p.sentSelection.List)
+	}
+	if selection == nil {
+		return nil
+	}
+	batchHeader.Witnesses = append(batchHeader.Witnesses, selection.List)
+	if !mayCopy || p.selectionSequence > p.observed { // A seal finds the list only in a batch that the backend has kept.
+		return nil
+	}
+	closed.copyState, closed.needsProtection = copyPending, true
+	p.sentSelection, p.sentSequence, p.unobservedBytes = selection, batchHeader.Sequence, p.unobservedBytes+len(closed.records)+entryOverheadBytes
+	return &logwitness.AppendRequest{Incarnation: l.incarnation, MapVersion: mapVersion, Sequence: batchHeader.Sequence, Observed: p.observed}
+}
+
+// sendCopy precedes the put of closed, whose encoding is value. It returns the delay after which the copy is late.
+func (l *Log) sendCopy(closed *pendingBatch, selection *logwitness.Selection, request *logwitness.AppendRequest, value []byte) time.Duration {
+	request.Data = buffer.Wrap(value)
+	return l.options.LogWitnesses.SendCopy(selection, request, func(isCopied bool) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if closed.copyState = copyAbsent; isCopied {
+			closed.copyState = copySynced
+		}
+		l.releaseBatches()
+		l.protection.copyEnded.Notify()
+	})
+}
+
+// isAwaitingCopy reports whether a pending copy would protect the first unreleased batch. It requires l.mutex.
+func (l *Log) isAwaitingCopy() bool {
+	return l.pending[0].copyState == copyPending && l.protection.protected == l.released
+}
+
+// releaseBatches passes on the waiters of each written batch that is protected, or whose copy and round have both failed. Their fence get starts
+// only then (R4): an earlier one would miss a rollback and a seal in between, of which the witnesses could warn nobody. It requires l.mutex.
+func (l *Log) releaseBatches() {
+	p := &l.protection
+	for l.released < l.writtenPrefix {
+		first, sequence := l.pending[0], l.released+1
+		if first.copyState == copySynced && p.protected == l.released {
+			p.protected = sequence
+		}
+		if sequence > p.protected && first.needsProtection {
+			if sequence > p.attempted || l.isAwaitingCopy() {
+				break
+			}
+			l.statistics.UnprotectedCount += uint64(len(first.waiters))
+		}
+		l.released, l.pending, l.unchecked = sequence, slices.Delete(l.pending, 0, 1), append(l.unchecked, first.waiters...)
+		if clear(first.waiters); cap(first.records) <= maxSpareBytes {
+			*l.spare = pendingBatch{records: first.records[:0], waiters: first.waiters[:0]}
+		}
+	}
+	l.startChecker()
+}
+
+// runRounds returns once every written batch is released. It starts a round for one that has no copy, or whose copy is late.
+func (l *Log) runRounds() {
+	p := &l.protection
+	for l.mutex.Lock(); l.released < l.writtenPrefix; l.mutex.Lock() {
+		var delay time.Duration
+		if l.released < p.attempted {
+			delay = sched.Forever
+		} else if l.isAwaitingCopy() {
+			delay = l.pending[0].copyLateTime - l.runtime.Now()
+		}
+		l.mutex.Unlock()
+		if delay > 0 {
+			p.copyEnded.Wait(delay)
+		} else {
+			l.runRound()
+		}
+	}
+	p.isRunning = false
+	l.mutex.Unlock()
+}
+
+// runRound tells the cluster witnesses of the batches that are put, and of what the owner has read and written before them.
+func (l *Log) runRound() {
+	p, witnesses := &l.protection, l.options.LogWitnesses
+	var mapVersion clustermap.Version
+	if witnesses != nil {
+		mapVersion = witnesses.Watcher.GetMap().Version
+	}
+	l.mutex.Lock()
+	coveredPrefix, coveredBytes := l.writtenPrefix, p.unobservedBytes
+	l.mutex.Unlock()
+	isRecorded := l.options.RecordCommit(l.incarnation)
+	if isRecorded && witnesses != nil {
+		witnesses.SetObserved(l.incarnation, coveredPrefix)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.statistics.RoundCount++
+	if p.attempted = coveredPrefix; isRecorded {
+		p.observed, p.observedMapVersion, p.protected = coveredPrefix, mapVersion, max(p.protected, coveredPrefix)
+		p.unobservedBytes, p.observedTime = p.unobservedBytes-coveredBytes, l.runtime.Now()
+	}
+	l.releaseBatches()
+}
