@@ -9,6 +9,7 @@ import (
 
 	"tenure/internal/backend/diskstore"
 	"tenure/internal/backend/replication"
+	"tenure/internal/node/datadir"
 	"tenure/internal/node/role"
 	"tenure/internal/storage/filedisk"
 )
@@ -53,11 +54,12 @@ type storageService struct {
 }
 
 func (p *process) startStorage(ctx context.Context) (service, error) {
-	disk, err := filedisk.Open(p.loops, p.startDiskQueue(), p.directory.ContentPath)
+	queue := p.startDiskQueue()
+	disk, err := filedisk.Open(p.loops, queue, p.directory.ContentPath)
 	if err != nil {
 		return nil, err
 	}
-	p.WitnessStore = p.directory
+	p.WitnessStore = &datadir.WitnessStore{Directory: p.directory, Runtime: p.loops, Queue: queue}
 	started := role.StartStorage(ctx, p.Environment, disk, p.directory, p.Options)
 	go p.checkFirstMap(ctx, started.Watcher)
 	return &storageService{p, started}, nil

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -49,15 +50,24 @@ func (p *Publisher) RecordCommit(incarnation clustermap.IncarnationID) (isRecord
 	if current == nil {
 		return false
 	}
-	listed, observations := p.getWitnessList(current), map[backendrpc.Observation]bool{}
-	request, recorded := &ExchangeRequest{Incarnation: incarnation, IsForCommit: true}, listed.recorded.Load()
-	for _, observation := range p.Client.ListObservations() {
-		if observations[observation] = true; recorded == nil || !(*recorded)[observation] {
-			request.Observations = append(request.Observations, observation)
-		}
+	listed, observations := p.getWitnessList(current), p.Client.ListObservations()
+	request := &ExchangeRequest{Incarnation: incarnation, IsForCommit: true, Observations: observations}
+	if recorded := listed.recorded.Load(); recorded != nil {
+		request.Observations = listChangedObservations(*recorded, observations)
 	}
 	if isRecorded, _ = p.exchangeObservations(listed, request, commitTimeout); isRecorded {
 		listed.recorded.Store(&observations)
 	}
 	return isRecorded
+}
+
+// listChangedObservations may also return unchanged ones. The order of the replica sets is constant, so it compares only nearby indexes.
+func listChangedObservations(recorded, observations []backendrpc.Observation) (changed []backendrpc.Observation) {
+	for index, observation := range observations {
+		end := min(index+backendrpc.ReplicaCount, len(recorded))
+		if !slices.Contains(recorded[min(max(index-backendrpc.ReplicaCount, 0), end):end], observation) {
+			changed = append(changed, observation)
+		}
+	}
+	return changed
 }

@@ -110,7 +110,7 @@ type witnessList struct {
 	// peers is the union of the lists of which a start needs a quorum.
 	peers []rpc.Peer
 	// recorded is nil, or holds the observations that most of each such list have stored for a commit. A restart of a witness makes a new map.
-	recorded atomic.Pointer[map[backendrpc.Observation]bool]
+	recorded atomic.Pointer[[]backendrpc.Observation]
 }
 
 // StartPublisher exchanges the observations of a metadata server with the witnesses until ctx is canceled.

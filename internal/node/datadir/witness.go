@@ -7,11 +7,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/zeebo/xxh3"
 
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/diskio"
 	"tenure/internal/platform/envelope"
+	"tenure/internal/platform/sched"
 )
 
 // witnessFileName holds a storage server's observations of the backend (R32). Each commit waits for a save, so two files
@@ -64,20 +66,49 @@ func parseWitnessFile(content []byte) (saveNumber uint64, record []byte, isValid
 // SaveWitnessRecord implements witness.Store.
 func (d *Directory) SaveWitnessRecord(encoded []byte) error {
 	saveNumber := d.witnessSaveNumber + 1
-	content := append(make([]byte, witnessHeaderBytes, witnessHeaderBytes+len(encoded)), encoded...)
-	binary.LittleEndian.PutUint64(content[8:], saveNumber)
-	binary.LittleEndian.PutUint32(content[16:], uint32(len(encoded)))
-	binary.LittleEndian.PutUint64(content, xxh3.Hash(content[8:]))
-	path := d.getWitnessPath(saveNumber)
-	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_DSYNC, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = WriteFile(path, content)
-	} else if err == nil {
-		_, err = file.Write(content)
-		err = errors.Join(err, file.Close())
-	}
+	content := make([]byte, witnessHeaderBytes+len(encoded))
+	fillWitnessFile(content, saveNumber, encoded)
+	err := WriteFile(d.getWitnessPath(saveNumber), content)
 	if err == nil {
 		d.witnessSaveNumber = saveNumber
+	}
+	return err
+}
+
+func fillWitnessFile(content []byte, saveNumber uint64, encoded []byte) {
+	end := witnessHeaderBytes + copy(content[witnessHeaderBytes:], encoded)
+	clear(content[end:])
+	binary.LittleEndian.PutUint64(content[8:], saveNumber)
+	binary.LittleEndian.PutUint32(content[16:], uint32(len(encoded)))
+	binary.LittleEndian.PutUint64(content, xxh3.Hash(content[8:end]))
+}
+
+// WitnessStore is a witness.Store for the tasks of an event loop. It keeps both files open, and overwrites their blocks through Queue.
+type WitnessStore struct {
+	*Directory
+	Runtime sched.Runtime
+	Queue   *diskio.Queue
+	files   [witnessFileCount]*diskio.File
+}
+
+// SaveWitnessRecord implements witness.Store.
+func (s *WitnessStore) SaveWitnessRecord(encoded []byte) error {
+	saveNumber := s.witnessSaveNumber + 1
+	file := &s.files[saveNumber%witnessFileCount]
+	if *file == nil {
+		return sched.RunInGoroutine(s.Runtime, func() (err error) {
+			if err = s.Directory.SaveWitnessRecord(encoded); err == nil {
+				*file, err = s.Queue.OpenFile(s.getWitnessPath(saveNumber), 0)
+			}
+			return err
+		})
+	}
+	content := buffer.Allocate((witnessHeaderBytes + len(encoded) + buffer.Alignment - 1) / buffer.Alignment * buffer.Alignment)
+	defer content.Release()
+	fillWitnessFile(content.Bytes, saveNumber, encoded)
+	err := (*file).Write(0, content.Bytes)
+	if err == nil {
+		s.witnessSaveNumber = saveNumber
 	}
 	return err
 }
