@@ -49,24 +49,27 @@ type Options struct {
 	StorageTimeout time.Duration
 	// RepairDelay is how long a storage server must be down before its volumes are copied to others.
 	RepairDelay time.Duration
+	// OwnersPerWitnessGroup limits the members whose commits one group of witnesses records (R32).
+	OwnersPerWitnessGroup int
 }
 
 // GetDefaultOptions returns the default Options.
 func GetDefaultOptions() Options {
 	return Options{
-		ShardCount:          256,
-		LeaseDuration:       2 * time.Second,
-		MaxConcurrentMoves:  8,
-		LoadInterval:        2 * time.Second,
-		MinHotShardRate:     500,
-		ClusterTimeStep:     2 * time.Second,
-		OutcomeRetention:    time.Hour,
-		StampMargin:         5 * time.Minute,
-		MaintenanceInterval: 5 * time.Second,
-		VolumeCapacityBytes: 1 << 30,
-		ReplicaCount:        clustermap.MinReplicaCount,
-		StorageTimeout:      time.Second,
-		RepairDelay:         time.Minute,
+		ShardCount:            256,
+		LeaseDuration:         2 * time.Second,
+		MaxConcurrentMoves:    8,
+		LoadInterval:          2 * time.Second,
+		MinHotShardRate:       500,
+		ClusterTimeStep:       2 * time.Second,
+		OutcomeRetention:      time.Hour,
+		StampMargin:           5 * time.Minute,
+		MaintenanceInterval:   5 * time.Second,
+		VolumeCapacityBytes:   1 << 30,
+		ReplicaCount:          clustermap.MinReplicaCount,
+		StorageTimeout:        time.Second,
+		RepairDelay:           time.Minute,
+		OwnersPerWitnessGroup: 8,
 	}
 }
 

@@ -119,6 +119,7 @@ func (o *ownershipManager) admitMember(draft *clustermap.Draft, node clustermap.
 		}
 	}
 	draft.AddMember(node, incarnation)
+	draft.AssignWitnessGroup(incarnation, o.options.OwnersPerWitnessGroup)
 	o.logger.Info("admitting a metadata server", "name", node.Name, "incarnation", incarnation)
 }
 

@@ -109,6 +109,7 @@ func (t *term) commitFirstMap(known *clustermap.Map) error {
 			return err
 		}
 		draft.AddMember(t.dependencies.Node, t.self)
+		draft.AssignWitnessGroup(t.self, t.options.OwnersPerWitnessGroup)
 	}
 	if known == nil || known.FindMember(t.self) == nil {
 		t.ownership.assignAt = t.ownership.startedAt + startupDelay

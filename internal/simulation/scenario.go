@@ -132,6 +132,12 @@ func NewScenario(seed uint64) Scenario {
 			scenario.StorageCount += random.IntN(2)
 		}
 	}
+	if random.IntN(2) == 0 {
+		scenario.Options.Controller.OwnersPerWitnessGroup = 1
+		if scenario.HostCount == 0 { // Groups differ only with more than five storage servers.
+			scenario.StorageCount += chooseOne(random, 0, 4, 8)
+		}
+	}
 	return scenario
 }
 

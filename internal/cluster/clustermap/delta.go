@@ -15,7 +15,7 @@ func ComputeDelta(previous, next *Map) Delta {
 		NextVolumeID: next.NextVolumeID, NextBucketID: next.NextBucketID, ShardCount: uint16(len(next.Shards)), StorageFull: next.StorageFull,
 		RequestAgeLimit: next.RequestAgeLimit, MinStamp: next.MinStamp, DayLength: next.DayLength, RevokedAt: next.RevokedAt,
 		SkippedVersionCount: next.Version - previous.Version - 1, TermID: next.getTermID(), BaseTermID: previous.getTermID(),
-		LossAcceptedAt: next.LossAcceptedAt, LossAcceptedBelow: next.LossAcceptedBelow,
+		LastWitnessGroup: next.LastWitnessGroup, LossAcceptedAt: next.LossAcceptedAt, LossAcceptedBelow: next.LossAcceptedBelow,
 	}
 	for index, shard := range next.Shards {
 		if index >= len(previous.Shards) || previous.Shards[index] != shard {
@@ -84,6 +84,7 @@ func (m *Map) applyScalarsAndShards(base *Map, delta *Delta) error {
 	m.SetTerm(delta.TermID, m.Version)
 	m.Version, m.ClusterTime, m.Controller = delta.Version, delta.ClusterTime, delta.Controller
 	m.LossAcceptedAt, m.LossAcceptedBelow = delta.LossAcceptedAt, delta.LossAcceptedBelow
+	m.LastWitnessGroup = delta.LastWitnessGroup
 	m.NextVolumeID, m.NextBucketID, m.StorageFull = delta.NextVolumeID, delta.NextBucketID, delta.StorageFull
 	m.RequestAgeLimit, m.MinStamp, m.RevokedAt = delta.RequestAgeLimit, delta.MinStamp, delta.RevokedAt
 	for _, change := range delta.Shards {

@@ -81,6 +81,8 @@ type Map struct {
 	AccessKeys   []AccessKey // Sorted by ID.
 	// RevokedAt is the version of the last map that may have withdrawn a secret, a grant or a public prefix (R30).
 	RevokedAt Version `msg:",omitempty"`
+	// LastWitnessGroup is the highest WitnessGroup that any member has had (R32). It never decreases.
+	LastWitnessGroup uint16 `msg:",omitempty"`
 	// SealedLogs lists, in ascending order, the sealed incarnations whose logs are not deleted yet.
 	SealedLogs []IncarnationID
 	// DrainedNames lists, in ascending order, the servers that an operator has drained.
@@ -152,6 +154,8 @@ type Node struct {
 type Member struct {
 	Node
 	Incarnation IncarnationID
+	// WitnessGroup selects the storage servers that record the member's commits (R32). It is constant.
+	WitnessGroup uint16 `msg:",omitempty"`
 	// Draining is set if Stopping is set, or Name is in Map.DrainedNames.
 	Draining bool
 	// Stopping is set once the process has asked to hand over its shards and exit.
@@ -402,6 +406,7 @@ type Delta struct {
 	RequestAgeLimit       time.Duration   `msg:",omitempty"`
 	MinStamp              ClusterTime     `msg:",omitempty"`
 	RevokedAt             Version         `msg:",omitempty"`
+	LastWitnessGroup      uint16          `msg:",omitempty"`
 	DayLength             time.Duration   `msg:",omitempty"`
 	StorageFull           bool            `msg:",omitempty"`
 	Shards                []ShardChange   `msg:",omitempty"`

@@ -943,8 +943,8 @@ func (z CreationID) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(42)
-	var zb0001Mask uint64 /* 42 bits */
+	zb0001Len := uint32(43)
+	var zb0001Mask uint64 /* 43 bits */
 	_ = zb0001Mask
 	if z.CreationID == 0 {
 		zb0001Len--
@@ -978,117 +978,121 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.DayLength == 0 {
+	if z.LastWitnessGroup == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.StorageFull == false {
+	if z.DayLength == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Shards == nil {
+	if z.StorageFull == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Members == nil {
+	if z.Shards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.RemovedMembers == nil {
+	if z.Members == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.StorageServers == nil {
+	if z.RemovedMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.RemovedStorageServers == nil {
+	if z.StorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Volumes == nil {
+	if z.RemovedStorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.RemovedVolumes == nil {
+	if z.Volumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Buckets == nil {
+	if z.RemovedVolumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.RemovedBuckets == nil {
+	if z.Buckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.AccessKeys == nil {
+	if z.RemovedBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.RemovedAccessKeys == nil {
+	if z.AccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.SealedLogs == nil {
+	if z.RemovedAccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.RemovedSealedLogs == nil {
+	if z.SealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.DrainedNames == nil {
+	if z.RemovedSealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.RemovedDrainedNames == nil {
+	if z.DrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Outcomes == nil {
+	if z.RemovedDrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.RemovedOutcomes == nil {
+	if z.Outcomes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Handoffs == nil {
+	if z.RemovedOutcomes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.RemovedHandoffs == nil {
+	if z.Handoffs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.LossAcceptedBelow == 0 {
+	if z.RemovedHandoffs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.LogSeals == nil {
+	if z.LossAcceptedBelow == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.RemovedLogSeals == nil {
+	if z.LogSeals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.FormerDisks == nil {
+	if z.RemovedLogSeals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.RemovedFormerDisks == nil {
+	if z.FormerDisks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.RefusedTerms == nil {
+	if z.RemovedFormerDisks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.RemovedRefusedTerms == nil {
+	if z.RefusedTerms == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
+	}
+	if z.RemovedRefusedTerms == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1154,16 +1158,21 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, uint64(z.RevokedAt))
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "LastWitnessGroup"
+			o = append(o, 0xb0, 0x4c, 0x61, 0x73, 0x74, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x47, 0x72, 0x6f, 0x75, 0x70)
+			o = msgp.AppendUint16(o, z.LastWitnessGroup)
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "DayLength"
 			o = append(o, 0xa9, 0x44, 0x61, 0x79, 0x4c, 0x65, 0x6e, 0x67, 0x74, 0x68)
 			o = msgp.AppendDuration(o, z.DayLength)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "StorageFull"
 			o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x46, 0x75, 0x6c, 0x6c)
 			o = msgp.AppendBool(o, z.StorageFull)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Shards"
 			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
@@ -1181,7 +1190,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Members"
 			o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -1193,7 +1202,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "RemovedMembers"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedMembers)))
@@ -1201,7 +1210,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedMembers[za0003]))
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "StorageServers"
 			o = append(o, 0xae, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.StorageServers)))
@@ -1213,7 +1222,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "RemovedStorageServers"
 			o = append(o, 0xb5, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedStorageServers)))
@@ -1221,7 +1230,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedStorageServers[za0005])
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Volumes"
 			o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
@@ -1233,7 +1242,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "RemovedVolumes"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedVolumes)))
@@ -1241,7 +1250,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedVolumes[za0007]))
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Buckets"
 			o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
@@ -1253,7 +1262,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "RemovedBuckets"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedBuckets)))
@@ -1261,7 +1270,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedBuckets[za0009]))
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "AccessKeys"
 			o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
@@ -1273,7 +1282,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "RemovedAccessKeys"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedAccessKeys)))
@@ -1281,7 +1290,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedAccessKeys[za0011])
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "SealedLogs"
 			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
@@ -1289,7 +1298,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0012]))
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "RemovedSealedLogs"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedSealedLogs)))
@@ -1297,7 +1306,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedSealedLogs[za0013]))
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "DrainedNames"
 			o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
@@ -1305,7 +1314,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.DrainedNames[za0014])
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "RemovedDrainedNames"
 			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedDrainedNames)))
@@ -1313,7 +1322,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedDrainedNames[za0015])
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Outcomes"
 			o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
@@ -1325,7 +1334,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "RemovedOutcomes"
 			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedOutcomes)))
@@ -1333,7 +1342,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedOutcomes[za0017])
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Handoffs"
 			o = append(o, 0xa8, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
@@ -1345,7 +1354,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "RemovedHandoffs"
 			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedHandoffs)))
@@ -1353,12 +1362,12 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.RemovedHandoffs[za0019])
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "LossAcceptedBelow"
 			o = append(o, 0xb1, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x42, 0x65, 0x6c, 0x6f, 0x77)
 			o = msgp.AppendUint32(o, uint32(z.LossAcceptedBelow))
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "LogSeals"
 			o = append(o, 0xa8, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.LogSeals)))
@@ -1370,7 +1379,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "RemovedLogSeals"
 			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedLogSeals)))
@@ -1378,7 +1387,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedLogSeals[za0021]))
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "FormerDisks"
 			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
@@ -1390,7 +1399,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "RemovedFormerDisks"
 			o = append(o, 0xb2, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedFormerDisks)))
@@ -1398,7 +1407,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedFormerDisks[za0023]))
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "RefusedTerms"
 			o = append(o, 0xac, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RefusedTerms)))
@@ -1406,7 +1415,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0024]))
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "RemovedRefusedTerms"
 			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedRefusedTerms)))
@@ -1571,6 +1580,12 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 				z.RevokedAt = Version(zb0013)
+			}
+		case "LastWitnessGroup":
+			z.LastWitnessGroup, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastWitnessGroup")
+				return
 			}
 		case "DayLength":
 			z.DayLength, bts, err = msgp.ReadDurationBytes(bts)
@@ -2256,7 +2271,7 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delta) Msgsize() (s int) {
-	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 20 + msgp.Uint64Size + 7 + msgp.Uint64Size + 11 + msgp.Uint64Size + 15 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 10 + msgp.Uint64Size + 10 + msgp.DurationSize + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 20 + msgp.Uint64Size + 7 + msgp.Uint64Size + 11 + msgp.Uint64Size + 15 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 10 + msgp.Uint64Size + 17 + msgp.Uint16Size + 10 + msgp.DurationSize + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Shards {
 		s += 1 + 3 + msgp.Uint16Size + 6 + z.Shards[za0001].Shard.Msgsize()
 	}
@@ -3036,32 +3051,36 @@ func (z LogSeal) Msgsize() (s int) {
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
 	if z.RevokedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Handoffs == nil {
+	if z.LastWitnessGroup == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x20000
 	}
-	if z.Terms == nil {
+	if z.Handoffs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.LossAcceptedAt == 0 {
+	if z.Terms == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask |= 0x400000
 	}
-	if z.LossAcceptedBelow == 0 {
+	if z.LossAcceptedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
+	if z.LossAcceptedBelow == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
+	}
 	if z.FormerDisks == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3163,6 +3182,11 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa9, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.RevokedAt))
 		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "LastWitnessGroup"
+			o = append(o, 0xb0, 0x4c, 0x61, 0x73, 0x74, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x47, 0x72, 0x6f, 0x75, 0x70)
+			o = msgp.AppendUint16(o, z.LastWitnessGroup)
+		}
 		// string "SealedLogs"
 		o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
@@ -3185,7 +3209,7 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Handoffs"
 			o = append(o, 0xa8, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
@@ -3197,7 +3221,7 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Terms"
 			o = append(o, 0xa5, 0x54, 0x65, 0x72, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
@@ -3215,12 +3239,12 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		for za0012 := range z.RefusedTerms {
 			o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0012]))
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "LossAcceptedAt"
 			o = append(o, 0xae, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.LossAcceptedAt))
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "LossAcceptedBelow"
 			o = append(o, 0xb1, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x42, 0x65, 0x6c, 0x6f, 0x77)
 			o = msgp.AppendUint32(o, uint32(z.LossAcceptedBelow))
@@ -3235,7 +3259,7 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "FormerDisks"
 			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
@@ -3509,6 +3533,12 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.RevokedAt = Version(zb0015)
 			}
+		case "LastWitnessGroup":
+			z.LastWitnessGroup, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastWitnessGroup")
+				return
+			}
 		case "SealedLogs":
 			var zb0016 uint32
 			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -3759,7 +3789,7 @@ func (z *Map) Msgsize() (s int) {
 	for za0006 := range z.AccessKeys {
 		s += z.AccessKeys[za0006].Msgsize()
 	}
-	s += 10 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize + (len(z.SealedLogs) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize
+	s += 10 + msgp.Uint64Size + 17 + msgp.Uint16Size + 11 + msgp.ArrayHeaderSize + (len(z.SealedLogs) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize
 	for za0008 := range z.DrainedNames {
 		s += msgp.StringPrefixSize + len(z.DrainedNames[za0008])
 	}
@@ -3790,24 +3820,28 @@ func (z *Map) Msgsize() (s int) {
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
-	if z.Slow == false {
+	if z.WitnessGroup == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x4
 	}
-	if z.SlowCount == 0 {
+	if z.Slow == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.SlowChangedAt == 0 {
+	if z.SlowCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.PrecedesLoss == false {
+	if z.SlowChangedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.PrecedesLoss == false {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3824,6 +3858,11 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Incarnation"
 		o = append(o, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 		o = msgp.AppendUint64(o, uint64(z.Incarnation))
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "WitnessGroup"
+			o = append(o, 0xac, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x47, 0x72, 0x6f, 0x75, 0x70)
+			o = msgp.AppendUint16(o, z.WitnessGroup)
+		}
 		// string "Draining"
 		o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
 		o = msgp.AppendBool(o, z.Draining)
@@ -3833,22 +3872,22 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Isolated"
 		o = append(o, 0xa8, 0x49, 0x73, 0x6f, 0x6c, 0x61, 0x74, 0x65, 0x64)
 		o = msgp.AppendBool(o, z.Isolated)
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Slow"
 			o = append(o, 0xa4, 0x53, 0x6c, 0x6f, 0x77)
 			o = msgp.AppendBool(o, z.Slow)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "SlowCount"
 			o = append(o, 0xa9, 0x53, 0x6c, 0x6f, 0x77, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			o = msgp.AppendUint8(o, z.SlowCount)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "SlowChangedAt"
 			o = append(o, 0xad, 0x53, 0x6c, 0x6f, 0x77, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendInt64(o, int64(z.SlowChangedAt))
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "PrecedesLoss"
 			o = append(o, 0xac, 0x50, 0x72, 0x65, 0x63, 0x65, 0x64, 0x65, 0x73, 0x4c, 0x6f, 0x73, 0x73)
 			o = msgp.AppendBool(o, z.PrecedesLoss)
@@ -3894,6 +3933,12 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 				z.Incarnation = IncarnationID(zb0002)
+			}
+		case "WitnessGroup":
+			z.WitnessGroup, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WitnessGroup")
+				return
 			}
 		case "Draining":
 			z.Draining, bts, err = msgp.ReadBoolBytes(bts)
@@ -3955,7 +4000,7 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Member) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 12 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 10 + msgp.Uint8Size + 14 + msgp.Int64Size + 13 + msgp.BoolSize
+	s = 1 + 5 + z.Node.Msgsize() + 12 + msgp.Uint64Size + 13 + msgp.Uint16Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 10 + msgp.Uint8Size + 14 + msgp.Int64Size + 13 + msgp.BoolSize
 	return
 }
 

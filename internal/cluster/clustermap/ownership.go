@@ -9,6 +9,24 @@ func (d *Draft) AddMember(node Node, incarnation IncarnationID) {
 	}
 }
 
+// AssignWitnessGroup puts a member that this draft has added into the first group that has fewer than groupSize other names.
+func (d *Draft) AssignWitnessGroup(incarnation IncarnationID, groupSize int) {
+	member := d.FindMember(incarnation)
+	if member == nil || d.base.FindMember(incarnation) != nil {
+		return
+	}
+	memberCounts := make([]int, d.LastWitnessGroup+2)
+	for _, other := range d.Members {
+		if other.Name != member.Name {
+			memberCounts[other.WitnessGroup]++
+		}
+	}
+	changed := *member
+	changed.WitnessGroup = uint16(slices.IndexFunc(memberCounts, func(count int) bool { return count < max(groupSize, 1) }))
+	d.LastWitnessGroup = max(d.LastWitnessGroup, changed.WitnessGroup)
+	d.putMember(changed)
+}
+
 // SetStopping drains incarnation for the rest of its life.
 func (d *Draft) SetStopping(incarnation IncarnationID) {
 	if member := d.FindMember(incarnation); member != nil {

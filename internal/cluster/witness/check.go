@@ -151,7 +151,8 @@ func (c *Check) collectRecords(current *clustermap.Map) *rollback.Evidence {
 			peers = append(peers, member)
 		}
 	}
-	evidence, records := newWitnessLists(current, c.RepairDelay).newEvidence(current), c.getRecords(peers)
+	records := c.getRecords(peers)
+	evidence := newWitnessLists(current, c.RepairDelay, records...).newEvidence(current)
 	addRecords(evidence, rollback.SourceStorage, peers[:storagePeerCount], records[:storagePeerCount])
 	addRecords(evidence, rollback.SourceVerifier, peers[storagePeerCount:], records[storagePeerCount:])
 	return evidence

@@ -50,13 +50,23 @@ func (p *Publisher) RecordCommit(incarnation clustermap.IncarnationID) (isRecord
 	if current == nil {
 		return false
 	}
-	listed, observations := p.getWitnessList(current), p.Client.ListObservations()
+	var groups [2]uint16
+	if member := current.FindMember(incarnation); member != nil {
+		// A check with an earlier map learns of a group only from group 0, so the first commit is recorded there too.
+		if groups[0] = member.WitnessGroup; uint32(groups[0]) <= p.announcedGroup.Load() {
+			groups[1] = groups[0]
+		}
+	}
+	listed, observations := p.getCachedList(&p.commitListed, current, groups), p.Client.ListObservations()
 	request := &ExchangeRequest{Incarnation: incarnation, IsForCommit: true, Observations: observations}
 	if recorded := listed.recorded.Load(); recorded != nil {
 		request.Observations = listChangedObservations(*recorded, observations)
 	}
 	if isRecorded, _ = p.exchangeObservations(listed, request, commitTimeout); isRecorded {
 		listed.recorded.Store(&observations)
+		if groups[0] != groups[1] {
+			p.announcedGroup.Store(uint32(groups[0]))
+		}
 	}
 	return isRecorded
 }

@@ -36,6 +36,8 @@ type Record struct {
 	Observations []backendrpc.Observation
 	// DiskPosition is set in a storage server's reply. It is the position by which a controller refuses the disk, and may be of another term than Position.
 	DiskPosition clustermap.Position
+	// LastWitnessGroup is that of the map at Position. A reader with an earlier map needs a quorum of those groups too.
+	LastWitnessGroup uint16 `msg:",omitempty"`
 }
 
 // Announcement carries an address of a storage server that the map lacks.

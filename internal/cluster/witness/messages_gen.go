@@ -307,33 +307,51 @@ func (z *ExchangeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "CreationID"
-	o = append(o, 0x84, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
-	o = msgp.AppendUint64(o, uint64(z.CreationID))
-	// string "Position"
-	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	o, err = z.Position.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Position")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.LastWitnessGroup == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "Observations"
-	o = append(o, 0xac, 0x4f, 0x62, 0x73, 0x65, 0x72, 0x76, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Observations)))
-	for za0001 := range z.Observations {
-		o, err = z.Observations[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "CreationID"
+		o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
+		o = msgp.AppendUint64(o, uint64(z.CreationID))
+		// string "Position"
+		o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.Position.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Observations", za0001)
+			err = msgp.WrapError(err, "Position")
 			return
 		}
-	}
-	// string "DiskPosition"
-	o = append(o, 0xac, 0x44, 0x69, 0x73, 0x6b, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	o, err = z.DiskPosition.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "DiskPosition")
-		return
+		// string "Observations"
+		o = append(o, 0xac, 0x4f, 0x62, 0x73, 0x65, 0x72, 0x76, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Observations)))
+		for za0001 := range z.Observations {
+			o, err = z.Observations[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Observations", za0001)
+				return
+			}
+		}
+		// string "DiskPosition"
+		o = append(o, 0xac, 0x44, 0x69, 0x73, 0x6b, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.DiskPosition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskPosition")
+			return
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "LastWitnessGroup"
+			o = append(o, 0xb0, 0x4c, 0x61, 0x73, 0x74, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x47, 0x72, 0x6f, 0x75, 0x70)
+			o = msgp.AppendUint16(o, z.LastWitnessGroup)
+		}
 	}
 	return
 }
@@ -401,6 +419,12 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DiskPosition")
 				return
 			}
+		case "LastWitnessGroup":
+			z.LastWitnessGroup, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastWitnessGroup")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -419,6 +443,6 @@ func (z *Record) Msgsize() (s int) {
 	for za0001 := range z.Observations {
 		s += z.Observations[za0001].Msgsize()
 	}
-	s += 13 + z.DiskPosition.Msgsize()
+	s += 13 + z.DiskPosition.Msgsize() + 17 + msgp.Uint16Size
 	return
 }

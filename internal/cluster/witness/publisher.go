@@ -3,6 +3,7 @@ package witness
 import (
 	"context"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,10 +25,11 @@ const (
 	callTimeout       = 500 * time.Millisecond
 )
 
-// listWitnesses returns the first storage servers of current, on as many hosts as possible, and spread evenly over the zones.
-func listWitnesses(current *clustermap.Map, minDowntime time.Duration) (witnesses []rpc.Peer) {
+// listWitnesses returns the first storage servers of current from the start index of group, on as many hosts as possible, and spread evenly over the zones.
+func listWitnesses(current *clustermap.Map, group uint16, minDowntime time.Duration) (witnesses []rpc.Peer) {
 	var chosen []*clustermap.StorageServer
-	candidates := listCandidates(current, minDowntime)
+	// The groups start at 0, 1/2, 1/4, 3/4, 1/8 and so on of the list. So a new group moves no other, and a new server moves each by at most one index.
+	candidates := listCandidates(current, int(bits.Reverse16(group))*len(current.StorageServers)>>16, minDowntime)
 	for len(chosen) < maxWitnessCount {
 		var best *clustermap.StorageServer
 		lowestOverlap := math.MaxInt
@@ -47,9 +49,9 @@ func listWitnesses(current *clustermap.Map, minDowntime time.Duration) (witnesse
 }
 
 // listCandidates omits the servers that are leaving, and those without volumes that have failed for minDowntime. Nobody has to bring those back.
-func listCandidates(current *clustermap.Map, minDowntime time.Duration) (candidates []*clustermap.StorageServer) {
+func listCandidates(current *clustermap.Map, startIndex int, minDowntime time.Duration) (candidates []*clustermap.StorageServer) {
 	for index := range current.StorageServers {
-		listed := &current.StorageServers[index]
+		listed := &current.StorageServers[(startIndex+index)%len(current.StorageServers)]
 		isReplaced := listed.Failed && listed.Downtime >= minDowntime &&
 			!slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.HasServer(listed.Name) })
 		if !listed.Lost && !listed.Draining && !isReplaced {
@@ -96,7 +98,10 @@ type Publisher struct {
 	startedCount, finishedCount atomic.Uint64
 	finished                    sched.Condition
 	failures                    failureSet
-	listed                      atomic.Pointer[witnessList]
+	// listed caches the witnesses of group 0, which get the periodic exchanges, and commitListed those of a commit.
+	listed, commitListed atomic.Pointer[witnessList]
+	// announcedGroup is the highest group of a commit that most of group 0 have recorded too. Their records name that group.
+	announcedGroup atomic.Uint32
 	// records holds the last *Record of each witness by name, so that a refusal outlasts the witness's process.
 	records sync.Map
 	// announcedPeers holds the last rpc.Peer that each storage server has announced, by name.
@@ -107,6 +112,7 @@ type Publisher struct {
 type witnessList struct {
 	witnessLists
 	source *clustermap.Map
+	groups [2]uint16
 	// peers is the union of the lists of which a start needs a quorum.
 	peers []rpc.Peer
 	// recorded is nil, or holds the observations that most of each such list have stored for a commit. A restart of a witness makes a new map.
@@ -169,11 +175,16 @@ func (p *Publisher) selectEndpoint(listed *witnessList) rpc.Endpoint {
 }
 
 func (p *Publisher) getWitnessList(current *clustermap.Map) *witnessList {
-	listed := p.listed.Load()
-	if listed == nil || listed.source != current {
-		lists := newWitnessLists(current, p.RepairDelay)
-		listed = &witnessList{witnessLists: lists, source: current, peers: lists.listAll()}
-		p.listed.Store(listed)
+	return p.getCachedList(&p.listed, current, [2]uint16{})
+}
+
+// getCachedList returns the witnesses of both groups, which may be equal.
+func (p *Publisher) getCachedList(cache *atomic.Pointer[witnessList], current *clustermap.Map, groups [2]uint16) *witnessList {
+	listed := cache.Load()
+	if listed == nil || listed.source != current || listed.groups != groups {
+		lists := witnessLists(nil).addGroup(current, groups[0], p.RepairDelay).addGroup(current, groups[1], p.RepairDelay)
+		listed = &witnessList{witnessLists: lists, source: current, groups: groups, peers: lists.listAll()}
+		cache.Store(listed)
 	}
 	return listed
 }

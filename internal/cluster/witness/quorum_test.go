@@ -25,7 +25,7 @@ func TestNoZoneOfThreeHasMostWitnesses(t *testing.T) {
 		current.StorageServers = append(current.StorageServers, clustermap.StorageServer{Node: node})
 	}
 	var names []string
-	for _, peer := range listWitnesses(current, time.Minute) {
+	for _, peer := range listWitnesses(current, 0, time.Minute) {
 		names = append(names, peer.Name)
 	}
 	require.Equal(t, []string{"storage-00", "storage-12", "storage-24", "storage-02", "storage-14"}, names)

@@ -62,9 +62,16 @@ func (p *Publisher) collectEvidence(current *clustermap.Map) *rollback.Evidence 
 // collectWitnessRecords returns the records on the witnesses' disks and those of members, once all calls have ended: the first to answer
 // may be rolled back too. An exchange does not return those of a witness that has restarted, and that cannot register while the backend is down.
 func (p *Publisher) collectWitnessRecords(current *clustermap.Map, members ...rpc.Peer) *rollback.Evidence {
-	listed := p.getWitnessList(current)
-	witnesses := slices.Concat(listed.peers, p.listOtherAddresses(listed.peers))
-	evidence, records := listed.newEvidence(current), fetchRecords(p.relaying, getRecord, slices.Concat(witnesses, members))
+	var lists witnessLists
+	var witnesses []rpc.Peer
+	var records []*Record
+	for lastGroup := -1; lastGroup < int(findLastGroup(current, records)); { // A record may name a group that current lacks.
+		lastGroup, lists = int(findLastGroup(current, records)), newWitnessLists(current, p.RepairDelay, records...)
+		witnesses = lists.listAll()
+		witnesses = append(witnesses, p.listOtherAddresses(witnesses)...)
+		records = fetchRecords(p.relaying, getRecord, slices.Concat(witnesses, members))
+	}
+	evidence := lists.newEvidence(current)
 	addRecords(evidence, rollback.SourceStorage, witnesses, records[:len(witnesses)])
 	addRecords(evidence, rollback.SourceOther, members, records[len(witnesses):])
 	cached := make([]*Record, len(witnesses))

@@ -98,7 +98,9 @@ func loadRecord(store Store) (*Record, error) {
 func (s *server) handleExchange(request *ExchangeRequest, respond func(*ExchangeReply, error)) {
 	current := s.Watcher.GetMap()
 	if current != nil && current.Version < request.MapVersion && current.FindMember(request.Incarnation) == nil { // It has just joined.
-		s.Endpoint.Runtime.Go(func() { s.recordExchange(s.Watcher.WaitForVersion(request.MapVersion, commitTimeout/2), request, respond) })
+		s.Endpoint.Runtime.Go(func() {
+			s.recordExchange(s.Watcher.WaitForVersion(request.MapVersion, commitTimeout/2), request, respond)
+		})
 		return
 	}
 	s.recordExchange(current, request, respond)
@@ -161,7 +163,9 @@ func (s *server) runSaves() {
 	var encoded []byte
 	s.mutex.Lock()
 	for len(s.nextWaiters) > 0 {
-		record := &Record{CreationID: s.current.CreationID, Position: s.current.GetPosition(), Observations: slices.Clone(s.observations)}
+		record := &Record{
+			CreationID: s.current.CreationID, Position: s.current.GetPosition(), LastWitnessGroup: s.current.LastWitnessGroup, Observations: slices.Clone(s.observations),
+		}
 		s.writing, s.writeStartTime = record, s.Endpoint.Runtime.Now()
 		s.writingWaiters, s.nextWaiters = s.nextWaiters, finished[:0]
 		s.mutex.Unlock()
