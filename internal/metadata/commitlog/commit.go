@@ -96,7 +96,8 @@ func (l *Log) markWritten(written *pendingBatch, latency time.Duration) bool {
 		}
 	}
 	l.startWriter()
-	if l.checkerRunning {
+	// The get after a round of the witnesses commits the batch too. If that round is slow, startRenewal starts one earlier.
+	if l.checkerRunning || l.recorderRunning && len(l.unchecked) == 0 {
 		return false
 	}
 	l.checkerRunning = true
@@ -115,9 +116,9 @@ func (l *Log) startChecker() {
 // Each get covers only what was written or waiting before it started (R4, R5).
 func (l *Log) runFenceChecks() {
 	var waiters []Waiter
-	for {
+	for isFirst := true; ; isFirst = false {
 		l.mutex.Lock()
-		if l.committed == l.writtenPrefix && len(l.unchecked) == 0 {
+		if len(l.unchecked) == 0 && (l.committed == l.writtenPrefix || l.recorderRunning && !isFirst) {
 			l.checkerRunning = false
 			l.mutex.Unlock()
 			return
@@ -178,6 +179,9 @@ func (l *Log) startRenewal() {
 		defer l.mutex.Unlock()
 		if l.committed == previousSequence && l.getOpenSequence() == l.committed+1 {
 			l.requireOpenBatch()
+		}
+		if l.committed < l.writtenPrefix {
+			l.startChecker()
 		}
 		previousSequence = l.committed
 	})
