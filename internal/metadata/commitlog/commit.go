@@ -34,12 +34,24 @@ func (l *Log) startWriter() {
 	if uncommittedCount > 0 && now-l.lastPutTime < l.options.OverlapDelay && l.tableSequence != l.getOpenSequence() {
 		return
 	}
-	l.writerStarting, l.lastPutTime = true, now
+	l.writerStarting = true
 	l.putCount++
 	l.runtime.GoOnLoop(l.writeBatch)
 }
 
+// waitForPacer lets the open batch collect more decisions, unless it has a checkpoint or is large enough.
+func (l *Log) waitForPacer() {
+	l.mutex.Lock()
+	delay := l.pacer.GetDelay(l.runtime.Now())
+	isUrgent := l.tableSequence == l.getOpenSequence() || len(l.getOpenBatch().waiters) >= sched.EfficientBatchCount
+	l.mutex.Unlock()
+	if delay > 0 && !isUrgent {
+		l.runtime.Sleep(delay)
+	}
+}
+
 func (l *Log) writeBatch() {
+	l.waitForPacer()
 	var selection *logwitness.Selection
 	if l.options.LogWitnesses != nil {
 		selection = l.options.LogWitnesses.SelectWitnesses(l.partition)
@@ -81,7 +93,8 @@ func (l *Log) closeOpenBatch(selection *logwitness.Selection) (*pendingBatch, *h
 	closed.replayStart = batchHeader.ReplayStart
 	copyRequest := l.planCopy(closed, batchHeader, selection)
 	l.pending, l.spare = append(l.pending, l.spare), &pendingBatch{}
-	l.writerStarting = false
+	l.writerStarting, l.lastPutTime = false, l.runtime.Now()
+	l.pacer.RecordStart(l.lastPutTime, len(closed.waiters))
 	return closed, batchHeader, copyRequest
 }
 
@@ -92,6 +105,7 @@ func (l *Log) markWritten(written *pendingBatch, latency, copyLateTime time.Dura
 	l.putLatency += (latency - l.putLatency) / latencySampleCount
 	written.written, written.copyLateTime = true, copyLateTime
 	l.putCount--
+	l.pacer.RecordEnd(latency, len(written.waiters)+len(l.getOpenBatch().waiters))
 	for _, next := range l.pending[l.writtenPrefix-l.released:] {
 		if !next.written {
 			break

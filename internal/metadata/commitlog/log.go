@@ -122,6 +122,7 @@ type Log struct {
 	writerStarting, checkerRunning           bool
 	lastPutTime, putLatency, checkLatency    time.Duration
 	statistics                               Statistics
+	pacer                                    sched.BatchPacer
 }
 
 // Start returns the log of incarnation, and renews its lease until ctx ends or it is fenced.

@@ -19,7 +19,7 @@ const (
 	// A batch of efficientBatchBytes or efficientBatchCount bodies costs little for each body. It is worth waking another
 	// event loop for, so that no loop sends the bodies of all others, and it waits at most minOverlapDelay for the one in flight.
 	efficientBatchBytes = 64 << 10
-	efficientBatchCount = 16
+	efficientBatchCount = sched.EfficientBatchCount
 	minOverlapDelay     = 4 * time.Millisecond
 	// A smaller batch waits until the one in flight has taken overlapFactor times the mean latency.
 	overlapFactor = 2
@@ -61,6 +61,7 @@ type batcher struct {
 	isInFlight  bool
 	sentAt      time.Duration
 	isScheduled bool
+	pacer       sched.BatchPacer
 }
 
 // storeWrite returns true once write.data is stored, or write.err is set. At deadline it returns false. The batch
@@ -136,6 +137,11 @@ func (b *batcher) scheduleBatch(loopIndex int, sender *batchedWrite) {
 
 func (b *batcher) flushBatch() {
 	b.mutex.Lock()
+	if delay := b.pacer.GetDelay(b.appender.runtime.Now()); delay > 0 && !b.isEfficient() {
+		b.mutex.Unlock()
+		b.appender.runtime.Sleep(delay)
+		b.mutex.Lock()
+	}
 	if b.isScheduled = false; b.isSendable() {
 		b.sendAndUnlock()
 	} else {
@@ -146,7 +152,9 @@ func (b *batcher) flushBatch() {
 func (b *batcher) sendAndUnlock() {
 	writes, size, number := b.writes, b.size, b.sentCount+1
 	b.writes, b.size = make([]*batchedWrite, 0, len(writes)), 0
-	b.sentCount, b.isInFlight, b.sentAt = number, true, b.appender.runtime.Now()
+	sentAt := b.appender.runtime.Now()
+	b.sentCount, b.isInFlight, b.sentAt = number, true, sentAt
+	b.pacer.RecordStart(sentAt, len(writes))
 	b.mutex.Unlock()
 
 	records := allocateRecords(size)
@@ -158,6 +166,7 @@ func (b *batcher) sendAndUnlock() {
 		finishWrites(writes, address, err)
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
+		b.pacer.RecordEnd(b.appender.runtime.Now()-sentAt, len(writes)+len(b.writes))
 		if outageErr := b.appender.checkOutage(b.queuedAt); outageErr != nil {
 			finishWrites(b.writes, record.Address{}, outageErr)
 			b.writes, b.size = nil, 0

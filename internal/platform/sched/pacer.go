@@ -1,0 +1,59 @@
+package sched
+
+import "time"
+
+const (
+	// EfficientBatchCount is the number of requests from which a larger batch saves little for each.
+	EfficientBatchCount = 16
+	// maxBatchInterval limits the time from the start of one batch to that of the next.
+	maxBatchInterval = 8 * time.Millisecond
+	// queueingFactor is the interval between batches, as a multiple of their queueing delay.
+	queueingFactor = 12
+	// timerResolution is the unit to which an event loop rounds a timeout up.
+	timerResolution = time.Millisecond
+	// A mean covers about meanSampleCount batches. The lowest latency follows a lasting rise within about baseSampleCount.
+	meanSampleCount = 8
+	baseSampleCount = 4096
+)
+
+// BatchPacer spaces small batches while their receivers are busy, since a batch costs those a wake-up and a sync whatever its size.
+//
+// The interval is proportional to the queueing delay: the mean latency beyond twice the lowest. So idle receivers and a long round trip
+// cause none, and a few clients in a closed loop keep their rate. A lone client is never delayed. See journal/batch-pacing.md.
+//
+// Its zero value is ready to use. It is not safe for concurrent use.
+type BatchPacer struct {
+	startTime                time.Duration
+	meanLatency, baseLatency time.Duration
+	// meanArrivalInterval is the time between two requests.
+	meanArrivalInterval time.Duration
+	// isConcurrent is set if the last batch that ended had several requests, or another waited for it.
+	isConcurrent bool
+}
+
+// RecordStart notes a batch of requestCount requests that starts at now.
+func (p *BatchPacer) RecordStart(now time.Duration, requestCount int) {
+	arrivalInterval := min((now-p.startTime)/time.Duration(max(requestCount, 1)), maxBatchInterval)
+	p.startTime = now
+	p.meanArrivalInterval += (arrivalInterval - p.meanArrivalInterval) / meanSampleCount
+}
+
+// RecordEnd notes the latency of a batch. requestCount includes the requests that wait for other batches.
+func (p *BatchPacer) RecordEnd(latency time.Duration, requestCount int) {
+	if p.baseLatency == 0 {
+		p.baseLatency = latency
+	}
+	latency = min(latency, 2*p.baseLatency+maxBatchInterval) // One stall must not space many later batches.
+	p.baseLatency = min(latency, p.baseLatency+(latency-p.baseLatency)/baseSampleCount)
+	p.meanLatency += (latency - p.meanLatency) / meanSampleCount
+	p.isConcurrent = requestCount > 1
+}
+
+// GetDelay returns how long the next batch should still collect requests at now, or 0.
+func (p *BatchPacer) GetDelay(now time.Duration) time.Duration {
+	if !p.isConcurrent {
+		return 0
+	}
+	interval := min(queueingFactor*(p.meanLatency-2*p.baseLatency), EfficientBatchCount*p.meanArrivalInterval, maxBatchInterval)
+	return max(0, (p.startTime + interval - now).Round(timerResolution))
+}
