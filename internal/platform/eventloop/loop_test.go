@@ -142,3 +142,22 @@ func TestClientsFollowTheLoopCountWithoutLosingBytes(t *testing.T) {
 		require.Equal(t, 1<<loopCount-1, usedLoops)
 	}
 }
+
+// It reads the poller from a task, so on the loop's own thread.
+func TestLoopKeepsItsProcessorOnlyWhileTurnsAreFrequent(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	pool := startPool(t)
+	loop, holdsProcessor := pool.GetLoop(), make(chan bool, 2)
+	pool.GoOnLoop(func() {
+		for _, turnCount := range []int{minBusyTurnCount / 4, 100 * minBusyTurnCount} {
+			pool.Sleep(3 * parkAfter)
+			hasHeld := false
+			for range turnCount {
+				loop.current.Load().endTurn()
+				hasHeld = hasHeld || loop.poller.holdsProcessor
+			}
+			holdsProcessor <- hasHeld
+		}
+	})
+	require.Equal(t, []bool{false, true}, []bool{<-holdsProcessor, <-holdsProcessor})
+}
