@@ -1,6 +1,6 @@
 # Pacing: batches at low and high load
 
-Replaced by [run-to-completion.md](run-to-completion.md).
+Replaced by [run-to-completion.md](run-to-completion.md). [batch-pacing.md](batch-pacing.md) has the present pacer.
 
 ## Problem
 

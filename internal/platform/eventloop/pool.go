@@ -10,7 +10,7 @@
 //  4. starts the tasks that GoOnLoop has queued, which thus find everything that arrived;
 //  5. runs the writers of its connections to other nodes, so that each peer gets one write.
 //
-// No timer forms a batch: a batch is whatever arrived during the previous one.
+// A loop has no timer for batches: a batch is whatever arrived during the previous one, unless a sched.BatchPacer delays it.
 //
 // A task may block only on a Connection, through the Pool's sched.Runtime, or
 // briefly on a mutex. Any other wait, or a long computation, stalls its whole
