@@ -13,8 +13,9 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Peer health, resends and the relay](peer-health.md)
 - [Distributing the cluster map](map-distribution.md)
 - [Liveness in a cluster of 1,000 processes](large-clusters.md)
-- [The takeover after an election in a large cluster](takeover-after-election.md)
 - [Administrative changes](administrative-changes.md)
+- [The takeover after an election in a large cluster](takeover-after-election.md)
+- [A change of the map costs only what changed](map-changes.md)
 
 ## Backend
 
@@ -23,11 +24,15 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Backend storage and its cost](backend-storage.md)
 - [Value logs in place of Pebble](value-logs.md)
 - [The backend under overload](backend-flow.md)
+- [Backend slots move from where they are](incremental-backend-placement.md)
 
 ## Identity, restores and losses
 
 - [Names, disks and creations](identity.md)
 - [Lost data](lost-data.md)
+- [A restore is a new cluster](explicit-restore.md)
+- [Recovery is a command on stopped disks](explicit-recovery.md)
+- [One verdict on the evidence of a rollback](rollback-evidence.md)
 
 ## Index and listings
 
@@ -46,6 +51,9 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [A full store](full-store.md)
 - [Removing objects as fast as they arrive](retention.md)
 - [Remembering the hits of a cache](cache-hits.md)
+- [Replicas as lists](replica-lists.md)
+- [One attempt runner for appends and reads](attempt-runner.md)
+- [Volume sizes](volume-sizes.md)
 
 ## Requests
 
@@ -59,13 +67,12 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Basic authentication and anonymous reads](plain-http-clients.md)
 - [Naming the writer of each version in four bytes](writer-ids.md)
 - [Limits of decoders](decoding-limits.md)
+- [A protocol-neutral API in the gateway](gateway-api.md)
 
 ## Speed of small requests
 
 - [The gateway's CPU time for a small request](small-requests.md)
 - [The HTTP server](http-server.md)
-- [A protocol-neutral API in the gateway](gateway-api.md)
-- [Small costs in the gateway](gateway-small-costs.md)
 - [Event loops in the gateway](event-loops.md)
 - [Run to completion in every role](run-to-completion.md)
 - [Owners that use their cores](owner-loops.md)
@@ -76,6 +83,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [The cost of TLS between nodes](node-tls.md)
 - [Hashing several bodies at once](body-hashing.md)
 - [A cache of bodies in the gateway](body-cache.md)
+- [Small costs in the gateway](gateway-small-costs.md)
 
 ## Overload
 
@@ -98,3 +106,5 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [The baseline](baseline.md)
 - [The cost of each S3 operation](operation-timings.md)
 - [The figures of `a7bf9d5` on one machine](figures-of-a7bf9d5.md)
+- [Tiers of tests, and lanes in CI](test-tiers.md)
+- [A schema for each type, in place of one digest](schemas.md)

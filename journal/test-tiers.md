@@ -1,0 +1,27 @@
+# Tiers of tests, and lanes in CI
+
+## Problem
+
+`make test` took 11 minutes on 32 cores and 20 GB of disk, so nobody ran it before a commit. CI reported a lint error only after the tests, and
+ran the tests with limits in real time on the same cores as the simulation.
+
+## The quick tier
+
+Each time is one run on two cores of a busy 32-core machine, with compiled packages and without cached results.
+
+| Contents | Time |
+|---|---|
+| Every package under `internal/` with `-short` | Over 4 min 29 s: the simulation crashed early in that run. `internal/backend` alone took 239 s |
+| The same, but only the contract test of `internal/backend`, ten seeds of the simulation, and one run of `tenure up` | 2 min 43 s |
+
+The second is `make test`. Skipping the slow tests under `-short` instead would have removed them from the race detector's run too.
+
+## Lanes
+
+CI gives a third of the cores each to the fault suite, to the other real clusters, and to the work that only computes. A lane continues after a failed target, so one run shows every failure.
+
+## The simulation's memory
+
+The tests of `internal/simulation` reached 45 GB, and three such runs filled a machine of 128 GB. The manual had called that 20 MB for each seed.
+A profile after 24 seeds held the buffers of finished clusters. The likely cause is that servers have `sync.Pool` fields, which the runtime keeps reachable for one more collection:
+with `GOGC=600`, that garbage counts as live, and raises each next goal. With a heap limit of 8 GiB, runs of the package were seen at 7 to 9 GB.
