@@ -61,6 +61,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [An identical PUT under `create-only`](identical-puts.md)
 - [Many writers of one key with If-Match](contended-replaces.md)
 - [A hot manifest: syncs in series or overlapped](hot-manifests.md)
+- [Pipelined replaces of one key](pipelined-replaces.md)
 - [Patches that the owner applies](patches.md)
 - [Retries after a bucket is deleted and created again](outcomes-of-deleted-buckets.md)
 - [Revoking a key or a public prefix](revocation.md)
