@@ -25,7 +25,7 @@ Three things that help a single replace hurt a chain:
 
 - The gateway took the `If-Match` of each refused write for stale. After a broken chain those ETags never existed, and the client sends them again. Only a success now marks one.
 - Each body of a hot key went to the owner too. One with a successor does not. Neither change was measured by itself.
-- Each replaced body entered the read cache. The gateways' memory grew by 120 MB in each run of 5 s, so a pipeline would have flushed the cache in seconds. Without bodies that have a successor, it grew by 15 to 25 MB.
+- Each replaced body entered the read cache. The gateways' memory grew by 110 to 215 MiB in each run of 5 s, so a pipeline would have flushed the cache in seconds. Without bodies that have a successor, it grew by 13 to 42 MiB.
 
 ## The connection
 
