@@ -197,7 +197,7 @@ func (d *detector) runObservations(ctx context.Context) {
 		// An early wake keeps the phase of the ticks, so that it delays no expiry.
 		now := d.runtime.Now()
 		if now >= nextTickAt {
-			nextTickAt = now + d.options.getTickInterval()
+			nextTickAt = now + sched.AlignInterval(d.runtime, d.options.getTickInterval())
 		}
 		d.wake.Wait(nextTickAt - now)
 	}

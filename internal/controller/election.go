@@ -137,7 +137,7 @@ func (c *candidacy) getTimeUntilCampaign() time.Duration {
 	}
 	if !c.isControllerFailed(current) {
 		c.campaignAt = 0
-		return tick
+		return sched.AlignInterval(c.runtime, tick)
 	}
 	if c.campaignAt == 0 {
 		c.campaignAt = now + c.getCampaignDelay(current)

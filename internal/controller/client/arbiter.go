@@ -8,6 +8,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 // arbiter answers controllerrpc.ProbeNode on a storage server.
@@ -36,7 +37,7 @@ func (c *Client) runArbiterPings(ctx context.Context) {
 				controllerrpc.PingArbiter.Send(relaying, node.GetPeer(), c.options.AttemptTimeout, &rpc.Empty{}, func(*rpc.Empty, error) {})
 			}
 		}
-		c.runtime.Sleep(interval)
+		c.runtime.Sleep(sched.AlignInterval(c.runtime, interval))
 	}
 }
 

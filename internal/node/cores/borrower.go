@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -26,6 +28,7 @@ const (
 
 // Loops is a gateway's event loops.
 type Loops interface {
+	sched.Runtime
 	// SetClientLoopCount spreads the clients over the first loopCount loops.
 	SetClientLoopCount(loopCount int)
 	// GetBusyTime returns the sum of all turns.
@@ -64,7 +67,7 @@ func BorrowIdleCores(ctx context.Context, plan Plan, loops Loops) error {
 	loops.SetClientLoopCount(len(plan.Cores))
 	previous := readCounters(plan, loops, false)
 	for ctx.Err() == nil {
-		time.Sleep(sampleInterval)
+		loops.Sleep(sched.AlignInterval(loops, sampleInterval))
 		wasBorrowing := state.isBorrowing
 		current := readCounters(plan, loops, !wasBorrowing && state.lightCount == 0)
 		state.applyUsage(current.computeUsage(previous, plan))

@@ -48,14 +48,20 @@ func RunInGoroutine(runtime Runtime, task func() error) (err error) {
 	return err
 }
 
+// AlignInterval shortens interval by at most a quarter, so that repeated waits come to end at its multiples.
+// The periodic tasks of a process then share their wake-ups, each of which costs Go about five context switches.
+func AlignInterval(runtime Runtime, interval time.Duration) time.Duration {
+	return interval - min(runtime.Now()%interval, interval/4)
+}
+
 // RunPeriodically calls task in a new goroutine until ctx is canceled. Between
-// calls it waits for interval, or until the returned Signal is notified.
+// calls it waits for AlignInterval of interval, or until the returned Signal is notified.
 func RunPeriodically(ctx context.Context, runtime Runtime, interval time.Duration, task func()) Signal {
 	wake := runtime.NewSignal()
 	runtime.Go(func() {
 		for ctx.Err() == nil {
 			task()
-			wake.Wait(interval)
+			wake.Wait(AlignInterval(runtime, interval))
 		}
 	})
 	return wake

@@ -50,3 +50,23 @@ func TestSystemSignalKeepsOneNotification(t *testing.T) {
 	require.True(t, signal.Wait(time.Minute))
 	require.False(t, signal.Wait(time.Millisecond))
 }
+
+func TestPeriodicTasksShareWakeUpsAndKeepTheirIntervals(t *testing.T) {
+	runSimulated(t, func(runtime sched.Runtime) {
+		wakeTimes := map[time.Duration]bool{}
+		countedFrom := runtime.Now() + 10*time.Second
+		for _, interval := range []time.Duration{100 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond, time.Second} {
+			runtime.Sleep(17 * time.Millisecond)
+			previous := runtime.Now() - interval
+			sched.RunPeriodically(t.Context(), runtime, interval, func() {
+				now := runtime.Now()
+				require.InDelta(t, 7*interval/8, now-previous, float64(interval/8+time.Millisecond))
+				if previous = now; now >= countedFrom {
+					wakeTimes[now.Round(5*time.Millisecond)] = true
+				}
+			})
+		}
+		runtime.Sleep(countedFrom + time.Second - runtime.Now())
+		require.Len(t, wakeTimes, 10)
+	})
+}
