@@ -89,6 +89,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 ## Overload
 
 - [One flow control](flow-control.md)
+- [The first seconds of an overload](overload-onset.md)
 - [An owner under overload](owner-overload.md)
 - [Memory for slow uploads](slow-uploads.md)
 - [Idle connections, and how connections end](idle-connections.md)

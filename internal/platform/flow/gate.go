@@ -259,6 +259,9 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 		if permit.IsTransferStep || float64(g.steps.inFlightCost) < g.window.size {
 			elapsed = g.recordProgress(now)
 		}
+		if !permit.IsTransferStep { // A step is one round trip.
+			permit.others.recordFinalCost(g.inFlightCost)
+		}
 		g.window.addSample(float64(permit.Cost), permit.others, now-permit.grantedAt, permit.QueueTime, elapsed)
 		g.trend.addSample(g.progressTime, permit.Cost, g.waitingCost, g.inFlightCost, g.window.size)
 		if permit.IsTransferStep {

@@ -11,6 +11,10 @@ const (
 	shrinkGain = 0.5
 	// baseLifetime is the time constant with which a base latency decays while the destination is saturated.
 	baseLifetime = 8 * TargetLatency
+	// Work during which the cost in flight has grown by overtakingFactor may have queued behind later work, since a
+	// request makes several round trips. It raises the base latency to at most maxOvertakenBase. See journal/overload-onset.md.
+	overtakingFactor = 1.5
+	maxOvertakenBase = TargetLatency * 5 / 4
 )
 
 // window estimates the cost in flight at which work queues for TargetLatency, on top of a base latency that no smaller window removes.
@@ -23,10 +27,21 @@ type window struct {
 }
 
 // load is the cost that was in flight when a permit was granted, by itself and as a fraction of window.referenceSize.
-type load struct{ cost, fraction float64 }
+type load struct {
+	cost, fraction float64
+	// precedesSamples is set in the gate's first round trip, which is the only evidence of the base latency.
+	precedesSamples bool
+	// isOvertaken is set at the permit's release.
+	isOvertaken bool
+}
 
 func (w *window) measureLoad(inFlightCost int) load {
-	return load{float64(inFlightCost), float64(inFlightCost) / w.referenceSize}
+	return load{cost: float64(inFlightCost), fraction: float64(inFlightCost) / w.referenceSize, precedesSamples: w.latency == 0}
+}
+
+// recordFinalCost takes the cost that is in flight when the permit is released.
+func (l *load) recordFinalCost(inFlightCost int) {
+	l.isOvertaken = !l.precedesSamples && float64(inFlightCost) > overtakingFactor*l.cost
 }
 
 // addSample records that cost, which started beside others, completed after latency, and elapsed after the previous sample.
@@ -37,7 +52,11 @@ func (w *window) addSample(cost float64, others load, latency, queueTime, elapse
 	switch {
 	// The gate is mostly unused, or its window has halved. Its own queue then explains only that fraction of the target.
 	case others.fraction < 0.5:
-		w.baseLatency = max(w.baseLatency, w.latency-others.fraction*targetDelay)
+		estimate := w.latency - others.fraction*targetDelay
+		if others.isOvertaken {
+			estimate = min(estimate, float64(maxOvertakenBase))
+		}
+		w.baseLatency = max(w.baseLatency, estimate)
 	// A base that includes other senders' queues must not last, or the senders would outbid each other.
 	case w.latency > w.baseLatency+targetDelay/2:
 		w.baseLatency -= w.baseLatency * float64(elapsed) / float64(baseLifetime)
