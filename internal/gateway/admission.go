@@ -37,6 +37,8 @@ type admissionController struct {
 	// listings reach every owner. uploads and downloads reach the storage servers.
 	listings, uploads, downloads *flow.Gate
 	refusals                     refusalLog
+	// collectingCount is the number of listings in collectPage.
+	collectingCount atomic.Int64
 
 	shards atomic.Pointer[[]shardDestinations]
 	mutex  sync.Mutex

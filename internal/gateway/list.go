@@ -47,6 +47,8 @@ func (g *Gateway) ListEntries(input *object.ListInput) (page object.ListPage, er
 func (g *Gateway) collectPage(
 	bucket clustermap.BucketID, input *object.ListInput, permit *flow.Permit, deadline time.Duration,
 ) (page object.ListPage, accepted bool, err error) {
+	g.admission.collectingCount.Add(1)
+	defer g.admission.collectingCount.Add(-1)
 	lister := g.router.NewLister(metadatarpc.Request{Bucket: bucket, Client: input.Client, Authorization: input.Authorization, List: &metadatarpc.List{
 		Prefix: input.Prefix, Delimiter: input.Delimiter, Uploads: input.Uploads,
 		After: input.After, AfterUploadID: input.AfterUploadID, IsAfterSkipped: input.IsAfterSkipped,

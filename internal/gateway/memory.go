@@ -60,7 +60,7 @@ func (g *Gateway) reservePage(input *object.ListInput, permit *flow.Permit, dead
 		return reservation, nil
 	}
 	var timeout time.Duration
-	if heldCount, _ := g.router.GetCounts(); heldCount > 0 {
+	if g.areListingsStalled() {
 		timeout = deadline - g.endpoint.Runtime.Now()
 	}
 	reservation, err := g.waitForMemory(input.Client, permit, byteCount, timeout)
@@ -68,6 +68,13 @@ func (g *Gateway) reservePage(input *object.ListInput, permit *flow.Permit, dead
 		err = g.continueRequest(permit, input.Client)
 	}
 	return reservation, err
+}
+
+// areListingsStalled reports whether the listings that have memory wait for an owner. The router holds
+// their requests only once that owner counts as silent, which may take longer than flow.MaxWait.
+func (g *Gateway) areListingsStalled() bool {
+	heldCount, _ := g.router.GetCounts()
+	return heldCount > 0 || g.admission.collectingCount.Load() > 0 && g.admission.listings.GetStallDuration() >= flow.TargetLatency
 }
 
 // RecordOwnRefusal counts a request that was refused for the gateway's own limit of memory or connections.

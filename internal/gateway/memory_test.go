@@ -12,6 +12,7 @@ import (
 	"tenure/internal/gateway"
 	"tenure/internal/object"
 	"tenure/internal/platform/sched"
+	"tenure/internal/simulation/simulator"
 )
 
 // budgetedClient stands for all requests of one memory budget.
@@ -116,4 +117,29 @@ func TestListingsWaitForMemoryThroughAHandoff(t *testing.T) {
 		require.ErrorIs(t, err, object.ErrOverloaded)
 		require.EqualValues(t, 1, f.GetStatistics().RefusalCounts[gateway.RoleGateway])
 	})
+}
+
+// The router holds a request only once its owner counts as silent, which may be after flow.MaxWait.
+func TestListingWaitsForMemoryBeforeThePausedOwnerIsSilent(t *testing.T) {
+	const listingCount = 3
+	for seed := range uint64(40) {
+		require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+			f := newFixture(t, s, s.StartProcess("gateway"))
+			f.requirePut(newPut("key", "a", "", ifAbsent))
+			input := object.ListInput{Bucket: bucketName, Limit: 1000, Client: f.newBudgetedClient(1500 * object.ListEntryBytes)}
+			owner, _ := f.findOwner("key")
+			owner.process.Pause()
+			var errs []error
+			for range listingCount {
+				f.process.Go(func() {
+					_, err := f.ListEntries(new(input))
+					errs = append(errs, err)
+				})
+			}
+			f.Sleep(3 * time.Second)
+			owner.process.Resume()
+			f.Sleep(3 * time.Second)
+			require.Equal(t, make([]error, listingCount), errs, "seed=%d", seed)
+		}))
+	}
 }
