@@ -141,3 +141,9 @@ read one stripe each, and exchange records. A successor that does not answer wit
 
 In the simulator, with 3,500 batches and 40,000 messages/s for each backend server, the time from the fence to the last answer after a kill fell from 0.48–0.60 s to 0.17–0.18 s (three seeds).
 The simulator charges for messages and not for bytes, so the gain on real machines is unknown.
+
+## Open: a slow member at the end of random faults
+
+`TestClusterConvergesAfterRandomFaults` requires balance 10 s after its faults end, and fails in 2 of 400 seeds, none of which it runs. In both, a member was marked slow in the last seconds
+of the faults, and the shortest slow period is also 10 s. One of the two had been paused four times. The other had been paused once, 9 s earlier, while its peers restarted four times,
+which probably left too few members in the median.
