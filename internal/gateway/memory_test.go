@@ -127,6 +127,9 @@ func TestListingWaitsForMemoryBeforeThePausedOwnerIsSilent(t *testing.T) {
 			f := newFixture(t, s, s.StartProcess("gateway"))
 			f.requirePut(newPut("key", "a", "", ifAbsent))
 			input := object.ListInput{Bucket: bucketName, Limit: 1000, Client: f.newBudgetedClient(1500 * object.ListEntryBytes)}
+			for range 5 * seed { // These vary the time of the owner's last reply within a tick of the health monitor.
+				require.NoError(t, getError(f.ListEntries(&object.ListInput{Bucket: bucketName, Limit: 1000})))
+			}
 			owner, _ := f.findOwner("key")
 			owner.process.Pause()
 			var errs []error
