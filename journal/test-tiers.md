@@ -18,7 +18,9 @@ The second is `make test`. Skipping the slow tests under `-short` instead would 
 
 ## Lanes
 
-CI gives a third of the cores each to the fault suite, to the other real clusters, and to the work that only computes. A lane continues after a failed target, so one run shows every failure.
+The first design ran three lanes at once, on a third of the cores each: the fault suite, the other real clusters, and the work that only computes. On 26 cores that kept about 300 threads runnable,
+and the virtual machine's host withheld up to half of its CPU time. Beside other loads, three tests missed limits of a minute. Cores of their own do not isolate timed tests from a saturated host.
+So the real clusters now run first, in two lanes, and the rest afterwards. A lane continues after a failed target, so one run shows every failure.
 
 ## The simulation's memory
 
