@@ -11,6 +11,8 @@ func init() {
 			setTest("internal/cluster/rollback", "TestWaiverCountsOnlyForSilentWitnessesThatEveryBootNames"),
 		newMutant(32, "a start under a waiver checks only the replica set of the map", "cluster/witness/check.go", "verdict.Kind == rollback.KindWaived", "false").
 			setTest("internal/backend", "TestStartUnderAWaiverTakesNoLaterBootOfAnyReplicaSet"),
+		newMutant(32, "the first metadata server checks only the replica set of the map", "cluster/witness/check.go", "readErr == nil && positions.Disks != nil", "false").
+			setTest("internal/backend", "TestFirstMetadataServerAwaitsEveryReplicaSet"),
 		newMutant(32, "a witness reports a loss while the cluster still refuses the snapshots", "cluster/witness/returning.go",
 			"else if s.hasHistoryContinued(current) {", "else {").
 			setTest("internal/simulation", startTest),

@@ -84,7 +84,7 @@ func loadMap(runtime sched.Runtime, store backend.Backend) (*clustermap.Map, err
 }
 
 // checkBackend completes local and positions, and returns the Err of their Verdict. The Client adopts the observations,
-// and so checks the other replica sets when it first uses them.
+// and so checks the other replica sets when it first uses them. The first metadata server, which alone has positions.Disks, checks them all now.
 func (c *Check) checkBackend(local *rollback.Local, positions *rollback.Evidence) error {
 	if c.Client == nil || local.Map == nil {
 		return rollback.CheckHistory(local, positions).Err
@@ -93,13 +93,17 @@ func (c *Check) checkBackend(local *rollback.Local, positions *rollback.Evidence
 	evidence := c.adoptRecords(local.Map)
 	evidence.Members, evidence.Disks = positions.Members, positions.Disks
 	readErr := c.readMapAgain(local.Map)
+	if readErr == nil && positions.Disks != nil {
+		// Only another set may expose a rollback of all. After a write to the snapshots of this one, its current disks would be refused too.
+		readErr = c.readEveryReplicaSet()
+	}
 	if readErr == nil && c.getLayout().Version != layoutVersion { // local.Map may be from another replica set than the one that is checked.
 		return errLayoutChanged
 	}
 	verdict, stateErr := checkUsedReplicas(c.Client, local, evidence)
 	if verdict.Kind == rollback.KindWaived && readErr == nil {
 		// Only the silent witnesses may know the other sets. Without an observation of a set, the Client would take any later boot of it.
-		if readErr = c.Client.ReadEveryReplicaSet(); readErr == nil {
+		if readErr = c.readEveryReplicaSet(); readErr == nil {
 			verdict, stateErr = checkUsedReplicas(c.Client, local, evidence)
 		}
 	}
@@ -164,6 +168,17 @@ func (c *Check) readMapAgain(current *clustermap.Map) error {
 		return refusal.Err
 	}
 	return err
+}
+
+// readEveryReplicaSet fails if a replica set has no quorum, or lacks an adopted observation.
+func (c *Check) readEveryReplicaSet() error {
+	err := c.Client.ReadEveryReplicaSet()
+	if err == nil {
+		return nil
+	} else if refusal := c.Client.GetRefusal(); refusal != nil {
+		return refusal.Err
+	}
+	return fmt.Errorf("waiting for the backend servers: %w", err)
 }
 
 func (c *Check) getLayout() *backendrpc.Layout {
