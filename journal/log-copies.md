@@ -40,7 +40,7 @@ Bodies have 8 KiB on four cores, and otherwise 1 KiB. Shapes are gateways, owner
 | | p99, ms | | 926, 1,155, 700 | 169, 177, 169 |
 
 (a) has the lower median everywhere, and a third more throughput in the wide cluster. (b) has the better tail beside a slow disk, since three of five skip it at once, whereas three of three must notice it first.
-The last rows begin one second after the fault, and there every round needs the slow disk.
+The last rows begin one second after the fault, and there every round needs the slow disk. In a later run of 12 s at 2,000/s, the p99 of each second after the first was 59 to 379 ms, at a median of 6 to 14.
 
 The target was every figure within 10% of `7f9a478`. It is missed: the peak on four cores is 12 to 13% lower, the wide cluster's 7 to 25%, and the median at a light load is 2 ms higher.
 
