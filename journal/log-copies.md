@@ -5,6 +5,16 @@
 The fix of [bug 15](bugs/bug-15-snapshots-of-current-boots.md) made every answer wait until three of five fixed storage servers had synced the owner's observations. That was a third sync in series, after the body and the log put.
 On four cores the median at 4,000 creates/s rose from 3–6 ms to 11–22, and the peak fell from 23,700–27,100 to 8,100–18,700. Each of the five also got a call for every commit of every owner.
 
+Three alternating runs of 10 s at `cfc3d9e`, with 200,000 objects stored, had shown the same. Under overload with the owners as the limit, the wait also lowered the goodput by about a quarter, in six of seven pairs of runs.
+
+| Scenario | Figure | `cfc3d9e` | `7f9a478` |
+|---|---|---|---|
+| `publish` at 16,000/s | Median, ms | 16, 17, 16 | 8.7, 7.1, 6.1 |
+| | p99, ms | 36, 37, 38 | 22, 19, 14 |
+| | CPU for each write, µs | 191, 185, 187 | 193, 193, 190 |
+| `peak` | Writes/s | 28,500; 27,900; 27,100 | 31,000; 33,300; 33,000 |
+| `reads` at 40,000/s | CPU for each lookup, µs | 90, 88, 88 | 88, 89, 89 |
+
 With two serial syncs, no outside disk can record that a put has *succeeded*. "Acknowledged, then rolled back" and "the power failed during the put" then leave the same disks.
 Refusing both stops every start after a power loss. Serving both is right only if another disk has the batch.
 
@@ -12,8 +22,8 @@ Refusing both stops every start after a power loss. Serving both is right only i
 
 | Option | Verdict |
 |---|---|
-| (a) Copy each batch to log witnesses beside its put | **Chosen.** [The protocol](../docs/protocols/witnesses.md) |
-| (b) Keep the round, with a cheaper save, and groups of five witnesses for eight owners | Built and measured below. It keeps three serial syncs |
+| (a) Copy each batch to log witnesses beside its put | **Chosen,** at `1e2fa7c7`. [The protocol](../docs/protocols/witnesses.md) |
+| (b) Keep the round, with a cheaper save, and groups of five witnesses for eight owners | Built at `824f4dfd`, and measured below. It keeps three serial syncs |
 | Copy only a digest | A seal cannot tell a lost batch from one that was never put. The model has the counterexample |
 | Report after the answer | A window of 100 ms failed 4 of 4 runs of bug 15 |
 | Run the round beside the fence get | [Bug 501](bugs/bug-501-fence-get-before-the-witnesses.md) |
@@ -43,6 +53,8 @@ Bodies have 8 KiB on four cores, and otherwise 1 KiB. Shapes are gateways, owner
 The last rows begin one second after the fault, and there every round needs the slow disk. In a later run of 12 s at 2,000/s, the p99 of each second after the first was 59 to 379 ms, at a median of 6 to 14.
 
 The target was every figure within 10% of `7f9a478`. It is missed: the peak on four cores is 12 to 13% lower, the wide cluster's 7 to 25%, and the median at a light load is 2 ms higher.
+
+These runs precede the [pacing of batches](batch-pacing.md). [Performance](../docs/performance.md#the-current-release-beside-the-third) has longer ones with it.
 
 ## What each change gains by itself
 
