@@ -53,7 +53,7 @@ A witness that returns after that start [reports the loss](../rollback-evidence.
 | Replaces/s of one key | 265, 485, 338 | 260, 390, 349 |
 | CPU for each of 4,000 writes/s, in µs | 407, 412, 363 | 258 (in a stall), 544, 539 |
 
-On an idle machine with four cores for the servers, the median at 16,000 writes/s rose from 6-9 ms to 16-17, and the peak rate fell by 15%: see [performance](../../docs/performance.md#the-current-release-beside-the-third).
+On an idle machine with four cores for the servers, the median at 16,000 writes/s rose from 6-9 ms to 16-17, and the peak rate fell by 15%: see [log copies](../log-copies.md), which replaced this wait.
 
 Each witness gets one small call for each commit of each owner. That cost grows with the owners, and was not measured on separate machines. An independent model ran closed loops of 4 s with five storage servers, and all processes on four shared cores and one disk.
 Between `8171fc8` and `cfc3d9e`, which include other fixes, creates/s fell from 11,800 and 12,700 to 8,300 and 8,500 with 3 metadata servers, and from 4,800 to 5,000 to between 1,300 and 1,900 with 24.
