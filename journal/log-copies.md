@@ -85,3 +85,8 @@ These are variants of (a) in three runs on a noisier host, so only large differe
 - **A round follows every seal.** The first version had the successor put the fence again instead. An independent model pointed out the time between the map and that put: if only the log's replica set
   went back then, a paused owner could acknowledge a batch past the recorded end. The round calls no log witness.
 - **A loss of copies is not reported afterwards.** A cluster witness that returns reports the writes that the running history lacks. A copy past a log's end proves nothing, since it may never have been acknowledged.
+
+## How reliably the random rollbacks catch mutants
+
+Ten mutants relied on the 600 seeds of `TestRollbackAtAnyMomentIsRefusedOrLosesNoProtectedDecision`. After batches were paced, no seed caught "a copy protects a batch after an unprotected one",
+and the four other mutants of the owner's side were caught by 4, 27, 37 and 48 seeds. Those five now have directed tests. The five mutants of the seal are caught by 31 to 422 seeds.

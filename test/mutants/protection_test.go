@@ -30,13 +30,19 @@ func init() {
 		newMutant(35, "one witness less suffices", "cluster/logwitness/client.go", ":= selection.RequiredCount, ", ":= selection.RequiredCount-1, ").
 			setTest("internal/metadata/commitlog", "TestAnswerWaitsForAsManyDisksAsARoundDoes"),
 	)
+	registerDirected := func(testName string, m mutant) { registerMutants(m.setTest("internal/metadata/commitlog", testName)) }
+	registerDirected("TestAnswerWaitsForAsManyDisksAsARoundDoes", newMutant(35, "an answer does not wait for its copy", protection,
+		"closed.copyState, closed.needsProtection = copyPending", "closed.copyState, closed.needsProtection = copySynced"))
+	registerDirected("TestCopyProtectsNoAnswerBeforeTheRoundOfAnEarlierBatch", newMutant(35, "a copy protects a batch after an unprotected one", protection,
+		"if sequence > p.protected && first.needsProtection {",
+		"if sequence > p.protected && first.needsProtection && !slices.ContainsFunc(l.pending, func(b *pendingBatch) bool { return b.copyState == copySynced }) {"))
+	registerDirected("TestBatchOfAnUnobservedIndexAwaitsARound",
+		newMutant(35, "a batch is copied before its index is observed", protection, "l.tableSequence <= p.observed && ", ""))
+	const mapTest = "TestBatchesOfAnUnobservedMapEachAwaitARoundThatFollowsTheirPut"
+	registerDirected(mapTest, newMutant(35, "a batch is copied before its map is observed", protection, "mapVersion <= p.observedMapVersion && ", ""))
+	registerDirected(mapTest, newMutant(35, "a round observes the puts that end during it", protection,
+		"if p.attempted = coveredPrefix;", "coveredPrefix = l.writtenPrefix\n\tif p.attempted = coveredPrefix;"))
 	for _, m := range []mutant{
-		newMutant(35, "an answer does not wait for its copy", protection, "closed.copyState, closed.needsProtection = copyPending", "closed.copyState, closed.needsProtection = copySynced"),
-		newMutant(35, "a copy protects a batch after an unprotected one", protection, "if sequence > p.protected && first.needsProtection {",
-			"if sequence > p.protected && first.needsProtection && !slices.ContainsFunc(l.pending, func(b *pendingBatch) bool { return b.copyState == copySynced }) {"),
-		newMutant(35, "a batch is copied before its map is observed", protection, "mapVersion <= p.observedMapVersion && ", ""),
-		newMutant(35, "a batch is copied before its index is observed", protection, "l.tableSequence <= p.observed && ", ""),
-		newMutant(35, "a round observes the puts that end during it", protection, "if p.attempted = coveredPrefix;", "coveredPrefix = l.writtenPrefix\n\tif p.attempted = coveredPrefix;"),
 		newMutant(35, "no round follows a seal", copies, "s.witnesses.RecordChange()", ""),
 		newMutant(35, "a seal reads no copy", copies, "return !hasSameBoots, err", "return false && hasSameBoots, err"),
 		newMutant(35, "a seal leaves the gaps below the highest batch", copies, "sequence < highest.ReplayStart", "sequence < highest.Sequence"),
