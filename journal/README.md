@@ -61,7 +61,6 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [An identical PUT under `create-only`](identical-puts.md)
 - [Many writers of one key with If-Match](contended-replaces.md)
 - [A hot manifest: syncs in series or overlapped](hot-manifests.md)
-- [Pipelined replaces of one key](pipelined-replaces.md)
 - [Patches that the owner applies](patches.md)
 - [Retries after a bucket is deleted and created again](outcomes-of-deleted-buckets.md)
 - [Revoking a key or a public prefix](revocation.md)
@@ -69,6 +68,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Naming the writer of each version in four bytes](writer-ids.md)
 - [Limits of decoders](decoding-limits.md)
 - [A protocol-neutral API in the gateway](gateway-api.md)
+- [Pipelined replaces of one key](pipelined-replaces.md)
 
 ## Speed of small requests
 
@@ -85,14 +85,16 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Hashing several bodies at once](body-hashing.md)
 - [A cache of bodies in the gateway](body-cache.md)
 - [Small costs in the gateway](gateway-small-costs.md)
+- [Pacing batches by their queueing delay](batch-pacing.md)
+- [What an idle process spends](idle-cost.md)
 
 ## Overload
 
 - [One flow control](flow-control.md)
-- [The first seconds of an overload](overload-onset.md)
 - [An owner under overload](owner-overload.md)
 - [Memory for slow uploads](slow-uploads.md)
 - [Idle connections, and how connections end](idle-connections.md)
+- [The first seconds of an overload](overload-onset.md)
 
 ## Operation
 

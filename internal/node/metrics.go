@@ -92,7 +92,8 @@ func (m *metadataService) collectMetrics(sample *telemetry.Sample) {
 	sample.AddCounter("metadata_fenced_total", "Times that the server was fenced and joined again.", float64(owner.FenceCount))
 	sample.AddCounter("metadata_unprotected_answers_total", "Answers of the current incarnation that too few witnesses had recorded.",
 		float64(owner.UnprotectedCount))
-	sample.AddCounter("metadata_witness_rounds_total", "Rounds of the cluster witnesses for the batches of the current incarnation.",
+	sample.AddCounter("metadata_witness_rounds_total",
+		"Rounds of the cluster witnesses for the current incarnation. Many per second mean that its log copies fail or are late.",
 		float64(owner.WitnessRoundCount))
 	sample.AddCounter("metadata_log_batches_total", "Batches in the current incarnation's log.", float64(owner.BatchCount))
 	sample.AddCounter("metadata_log_bytes_total", "Bytes in the current incarnation's log.", float64(owner.LogBytes))
