@@ -37,8 +37,23 @@ A connection counts as pipelining once input is waiting at the end of a replace.
 
 ## Measurements
 
-`ce2459d9` is before, and `80c8f9d2` after. `tenure up` ran on four cores with an empty store, and `tenure bench --workload manifests --keys 1` on two others, for 4 s each.
-Other work oversubscribed the machine and its disk, at a load average of about 200, 320, 270 and 75 in the four rounds. No request failed, and no answer was wrong.
+`ce2459d9` is before, and `80c8f9d2` after. `tenure up` ran on four cores with an empty store, and `tenure bench --workload manifests --keys 1` on others, for 3 to 4 s each.
+These are three alternating runs on an otherwise idle 32-core AMD EPYC virtual machine. [The manual](../docs/performance.md#one-key) has those with 128 KiB and the open loop.
+
+| 8 KiB | Before | After |
+|---|---|---|
+| Replaces/s, one serial writer | 447, 384, 429 | 415, 367, 438 |
+| Replaces/s, one writer with 128 in flight | 429, 394, 440 | 6,288, 10,303, 10,682 |
+| Replaces/s, 16 serial writers | 225, 196, 215 | 211, 207, 223 |
+| Replaces/s, 16 pipelining writers | | 8,234, 10,658, 8,712, with a p99 of about 4 s |
+| Gateway CPU for a create at 8,000/s, µs | 92, 102, 96 | 97, 98, 93 |
+| CPU of all servers for a lookup at 20,000/s, µs | 147, 152, 150 | 148, 147, 147 |
+| `BenchmarkSmallRequests`, PUT of 1 KiB, µs | 27, 25, 29 | 33, 26, 29 |
+| `BenchmarkSmallRequests`, GET, µs | 17, 18, 20 | 24, 18, 20 |
+
+So these runs resolve no cost for a connection that does not pipeline; `BenchmarkSmallRequests` was slower in its first pair, and equal in the other two.
+
+Four earlier rounds ran on a shared machine. Other work oversubscribed it and its disk, at a load average of about 200, 320, 270 and 75 in the four rounds. No request failed, and no answer was wrong.
 
 | Replaces/s | Before | After |
 |---|---|---|
