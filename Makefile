@@ -43,7 +43,7 @@ test-clusters: ## Run the tests of real clusters, apart from the fault suite
 	go test -run '$(EXCLUSIVE_TESTS)' ./test/s3
 
 test-scenarios: ## Run each scenario of the fault suite once on each backend
-	go test $(TEST_PARALLELISM) -timeout 30m ./test/faults
+	go test -parallel $$(($(WORKERS) < 6 ? $(WORKERS) : 6)) -timeout 30m ./test/faults
 
 test-race: test-race-units test-race-clusters ## Run the short unit tests, and clusters under faults, with the race detector
 
