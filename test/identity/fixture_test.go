@@ -39,8 +39,17 @@ type fixture struct {
 }
 
 // createFixture returns a stopped cluster, whose processes may exit by themselves.
+//
+// It collects no volume unless options sets a shorter grace period. A restart seals the volumes, and padding leaves them under 67% live. So on a slow
+// machine collection would move the objects that precede a snapshot, and a rollback to that snapshot would lose them (docs/recovery.md).
 func createFixture(t *testing.T, options localcluster.Options) *fixture {
 	t.Helper()
+	configure := options.Configure
+	options.Configure = func(settings *config.Config) {
+		if settings.Collection.GracePeriod = "1h"; configure != nil {
+			configure(settings)
+		}
+	}
 	options.Gateways, options.OnExit = 1, func(*localcluster.Process, error) {}
 	return &fixture{Cluster: clustertest.Create(t, options), t: t}
 }
