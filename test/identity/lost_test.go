@@ -61,6 +61,15 @@ func (f *fixture) declareLost(servers []*localcluster.Process) string {
 	return f.requireCommand(arguments...)
 }
 
+// waitForRefill waits until every piece that is not lost has two good copies. The end of 'drain --lost' does not wait for an emptied server's catch-up.
+func (f *fixture) waitForRefill() {
+	f.t.Helper()
+	f.waitUntil("only the lost pieces lack a copy", func() (bool, any) {
+		report, err := f.GetAdminClient().CheckPointers(4, func(admin.CheckReport) {})
+		return err == nil && report.CountProblems() == report.LostCount, fmt.Sprint(report, err)
+	})
+}
+
 // requireReportedLoss requires that the status, fsck and reads name the loss of exactly keys, and that their keys stay taken.
 func (f *fixture) requireReportedLoss(keys []string) {
 	f.t.Helper()
@@ -143,6 +152,7 @@ func TestLostDisksOfEmptiedServers(t *testing.T) {
 
 	require.Contains(t, f.declareLost(servers), servers[1].Name+" is back in service")
 	f.requireReportedLoss(keys)
+	f.waitForRefill()
 	require.Contains(t, f.requireCommand("fsck", "--delete-lost", "--yes"), fmt.Sprintf("Deleted %d of %[1]d", len(keys)))
 	require.Contains(t, f.FindProcess("metadata-1").ReadLogTail(1000), keys[0])
 	f.requireRecreation(keys)
