@@ -63,6 +63,23 @@ In that round the unpaced variants ran during the stall, and a factor of 12 gave
 The price is about 7% for eight clients, and 0.5 ms of the median at 4,000/s. A disk whose ordinary latency is far above twice its lowest looks busy,
 and a few clients would then lose more. That was not measured, nor were separate machines.
 
+## The result
+
+`1e2fa7c7` and `0ead8303`, which also has the [change of idle loops](idle-cost.md), alternated three times for 3 s each. The host was busy: the cores waited for
+86, 4 and 30 s in the runs before, and for 21, 5 and 113 s in those after. So only the second pair compares rates and latencies.
+
+| | Before | After |
+|---|---|---|
+| Four cores, one client: median, ms | 2.16, 1.70, 1.83 | 1.94, 1.67, 1.74 |
+| Four cores, 8 clients, creates/s | 1,814, 1,963, 2,311 | 1,932, 2,328, 1,908 |
+| Four cores, 4,000/s: CPU | 606, 588, 601 | 476, 476, 499 |
+| Four cores, 20,000/s: p99, ms | 42, 24, 19 | 32, 22, 31 |
+| Four cores, 256 clients, creates/s | 12,170, 21,258, 20,982 | 18,524, 23,471, 17,398 |
+| Wide, 1,024 clients, creates/s | 25,281, 50,333, 30,888 | 47,093, 58,665, 22,327 |
+
+The saving at 4,000/s holds in every run, and a lone client is no slower. The wide cluster gained 17% in the quiet pair, against 37% above.
+In the last run, 0.02% of its answers at 15,000/s were unprotected, and none in any other.
+
 ## Not tried
 
 The fence get of one batch and the put of the next could share a socket write. That needs the next put to start earlier, which is the opposite of a pause.
