@@ -10,7 +10,6 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/node/role"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -22,6 +21,7 @@ func TestControllerThatRefusesOneReplicaSetCommitsNoMapOnTheSnapshotsOfAnother(t
 	}
 	scenario.Options.Controller.ShardCount = 3
 	var violation error
+	refusedCount := 0
 	for seed := uint64(0); seed < 20 && violation == nil; seed++ {
 		require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 			c := startCluster(s, scenario, slog.New(slog.DiscardHandler))
@@ -39,11 +39,15 @@ func TestControllerThatRefusesOneReplicaSetCommitsNoMapOnTheSnapshotsOfAnother(t
 			c.restoreBackendSnapshot(snapshot)
 			s.Sleep(5 * time.Second)
 			for _, n := range c.listNodes(roleMetadata) {
-				if n.isRunning() && n.backendClient.GetRefusal() != nil && c.maps.latest != snapshot.latestMap {
+				if !n.isRunning() || n.backendClient.GetRefusal() == nil {
+					continue
+				}
+				if refusedCount++; c.maps.latest != snapshot.latestMap {
 					violation = fmt.Errorf("seed=%d: %s refuses a replica set, and map %d follows that of the snapshots", seed, n.name, c.maps.latest.Version)
 				}
 			}
 		}), "seed=%d", seed)
 	}
-	knownissue.Check(t, 614, violation)
+	require.NoError(t, violation)
+	require.Positive(t, refusedCount)
 }

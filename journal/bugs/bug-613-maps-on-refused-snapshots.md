@@ -11,6 +11,6 @@ Now they may have one only for another set. A controller was elected, committed 
 **Fix.** The first metadata server reads every replica set in its start check. No controller runs before that has passed, so the witnesses do not report a loss either.
 The cost: it also waits while two servers of any one set are down. Nearly every shard's index needs that set anyway.
 
-**Not covered.** A controller that keeps running across the rollback checks each set by itself, against the witnesses and up to five members. If none of them has seen a lost write in the map's set, it can still commit maps there.
+**Left to [bug 614](bug-614-running-controller-writes-to-snapshots.md).** A controller that keeps running across the rollback checks each set by itself, against the witnesses and up to five members. If none of them has seen a lost write in the map's set, it can still commit maps there.
 
 **Test.** `TestFirstMetadataServerAwaitsEveryReplicaSet`, with a mutant.

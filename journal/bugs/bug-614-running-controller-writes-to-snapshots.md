@@ -1,4 +1,4 @@
-# Bug 614: a running controller commits maps on snapshots that another replica set exposes (open)
+# Bug 614: a running controller commits maps on snapshots that another replica set exposes (fixed before the release)
 
 **Found by** an independent model on real processes, as the remainder of [bug 613](bug-613-maps-on-refused-snapshots.md).
 
@@ -8,6 +8,8 @@ The current disks are then refused too, and only `tenure recover` helps. No requ
 **Cause.** A running server checks each replica set by itself. Before [log copies](../log-copies.md), the witnesses had a record of every commit, which under load exposed nearly any rollback in each set.
 
 **Options.** Committing no map while any set is refused is not enough, since the map's set may start first. Nor is a check before each put, which a put in flight outlasts.
-The check of a second new boot in the map's set would have to wait for every other set, as a first start does. That is not built.
 
-**Test.** `TestControllerThatRefusesOneReplicaSetCommitsNoMapOnTheSnapshotsOfAnother`, which is expected to fail.
+**Fix.** The check of a new boot also reads the lineages of every other replica set, and needs two servers of each that lack no known write. That covers logs and indexes too. It verifies no boot, so the sets do not wait for each other.
+The cost is that of a first start: while two servers of one set are down, no other set can restart two of its own.
+
+**Test.** `TestControllerThatRefusesOneReplicaSetCommitsNoMapOnTheSnapshotsOfAnother`, with a mutant.

@@ -21,6 +21,9 @@ func init() {
 			"_, _, err := mapstore.ReadHighestBallot(t.dependencies.Backend); err != nil", "err := error(nil); err != nil").setTest(simulationPackage, pauseTest),
 		newMutant(35, "a server that is sealed after a rollback keeps waiting", "cluster/witness/publisher.go", "current != nil && isDeclined", "current != nil && false").
 			setTest(simulationPackage, "TestOwnerThatIsPausedAcrossARepairedRollbackJoinsAgain"),
+		newMutant(32, "a new boot is used although another replica set is rolled back", "backend/client/survey.go",
+			"s.sets[index] != set", "false && s.sets[index] != set").
+			setTest(simulationPackage, "TestControllerThatRefusesOneReplicaSetCommitsNoMapOnTheSnapshotsOfAnother"),
 		newMutant(35, "restarted replicas match any boot token", "backend/client/boots.go", "return false, nil", "return true, nil").
 			setTest(simulationPackage, survivalTest),
 		newMutant(35, "a batch is copied before its list is observed", protection, " || p.selectionSequence > p.observed", "").

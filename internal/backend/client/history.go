@@ -113,26 +113,25 @@ func (h *setHistory) lacksUnacceptedWritesLocked(observation *backendrpc.Observa
 	return h.lacksWritesLocked(observation, position, bootID, lineage) && lineage.LossCount <= observation.LossCount
 }
 
+// lacksObservedWritesLocked reports whether the boot at position contradicts an own or adopted observation.
+func (h *setHistory) lacksObservedWritesLocked(position int, bootID uint64, lineage *backendrpc.Lineage) bool {
+	return slices.ContainsFunc(h.own, func(own backendrpc.Observation) bool { return h.lacksWritesLocked(&own, position, bootID, lineage) }) ||
+		slices.ContainsFunc(h.adopted, func(adopted backendrpc.Observation) bool {
+			return h.lacksUnacceptedWritesLocked(&adopted, position, bootID, lineage)
+		})
+}
+
 // checkBootLocked compares a boot with every observation. Without the boot's lineage, only success is final.
-func (h *setHistory) checkBootLocked(position int, bootID uint64) (err error) {
+func (h *setHistory) checkBootLocked(position int, bootID uint64) error {
 	lineage := &backendrpc.Lineage{}
 	if h.lineages[position].BootID == bootID {
 		lineage = &h.lineages[position].Lineage
 	}
-	for index := range h.own {
-		if own := &h.own[index]; h.lacksWritesLocked(own, position, bootID, lineage) {
-			err = ErrRolledBack
-		}
+	if h.lacksObservedWritesLocked(position, bootID, lineage) {
+		return ErrRolledBack
 	}
-	for index := range h.adopted {
-		if h.lacksUnacceptedWritesLocked(&h.adopted[index], position, bootID, lineage) {
-			err = ErrRolledBack
-		}
-	}
-	if err == nil {
-		h.verifiedBootIDs[position].Store(bootID)
-	}
-	return err
+	h.verifiedBootIDs[position].Store(bootID)
+	return nil
 }
 
 // verifyBoot calls done with nil if replies of the boot at position of bootIDs may count. It never blocks.

@@ -18,11 +18,15 @@ var errNoMap = errors.New("the metadata server has no cluster map yet")
 
 // installEvidenceReader makes the Client check each new boot. The reader of the start check, if any, stays in use until the Watcher has a map.
 func (p *Publisher) installEvidenceReader() {
-	readAtStart := p.Client.GetEvidenceReader()
+	readAtStart, surveyor := p.Client.GetEvidenceReader(), p.Client.NewSurveyor()
 	p.Client.SetEvidenceReader(func() func(*backendclient.ReplicaState) error {
 		current := p.Watcher.GetMap()
 		if current != nil {
-			return newBootCheck(current, p.collectEvidence(current))
+			checkBoot := newBootCheck(current, p.collectEvidence(current))
+			survey := surveyor.SurveyReplicaSets(checkBoot)
+			return func(replica *backendclient.ReplicaState) error {
+				return cmp.Or(checkBoot(replica), survey.CheckOtherSets(replica.Set))
+			}
 		} else if readAtStart != nil {
 			return readAtStart()
 		}

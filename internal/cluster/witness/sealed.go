@@ -18,7 +18,7 @@ var errSealedAfterRollback = errors.New("the other metadata servers have taken o
 // It cannot read its fence from the boots that it refuses, and would otherwise wait for disks that must not return.
 func (p *Publisher) exitIfSealedAfterRollback(current *clustermap.Map) {
 	refusal := p.Client.GetRefusal()
-	if refusal == nil || p.Exit == nil {
+	if refusal == nil || !errors.Is(refusal.Err, backendclient.ErrRolledBack) || p.Exit == nil {
 		return
 	}
 	peers := slices.Concat(p.drawOtherMembers(current), drawPeers(p.Endpoint.Runtime, p.MetadataServers)) // current may list none that runs now.
