@@ -47,7 +47,7 @@ func init() {
 		"if p.attempted = coveredPrefix;", "coveredPrefix = l.writtenPrefix\n\tif p.attempted = coveredPrefix;"))
 	for _, m := range []mutant{
 		newMutant(35, "no round follows a seal", copies, "s.witnesses.RecordChange()", ""),
-		newMutant(35, "a seal reads no copy", copies, "return !hasSameBoots, err", "return false && hasSameBoots, err"),
+		newMutant(35, "a seal reads no copy", "metadata/commitlog/seal.go", "err != nil || hasSameBoots ||", "err != nil || true || hasSameBoots ||"),
 		newMutant(35, "a seal leaves the gaps below the highest batch", copies, "sequence < highest.ReplayStart", "sequence < highest.Sequence"),
 		newMutant(35, "a seal ignores silent witnesses", copies, "err != nil && !s.precedesLoss", "false && err != nil"),
 		newMutant(35, "a seal does not check the backend again", fetch, "waivedNames, err := c.VerifyBackend()", "waivedNames, err := []string(nil), error(nil)"),

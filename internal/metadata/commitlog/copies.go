@@ -12,22 +12,12 @@ import (
 // copyPutConcurrency is the number of copies that a seal puts at a time.
 const copyPutConcurrency = 16
 
-// mayLackCopiedBatches reports whether the backend may have lost an acknowledged batch since highest was closed.
-// A running replica loses nothing, so a result of false also covers every earlier read of the seal.
-func (s *seal) mayLackCopiedBatches(highest *header) (bool, error) {
-	if s.witnesses == nil || len(highest.Witnesses) == 0 {
-		return false, nil
-	}
-	hasSameBoots, err := s.witnesses.MatchesBootToken(getPartition(s.incarnation), highest.Boots)
-	return !hasSameBoots, err
-}
-
-// protectEnd tells the cluster witnesses of the fence and the copies before a map records the end, since a rollback of the log's replica set
-// alone would leave that map. As in R4, the read fails if such a rollback has preceded the round.
-func (s *seal) protectEnd() error {
+// protectEnd tells the cluster witnesses of the fence and the seal's puts before a map records the end, since a rollback of the log's replica set
+// alone would leave that map. As in R4, the read fails if such a rollback has preceded the round. It also reports whether the replicas have run since
+// highest was closed. They have then lost no batch, and so neither has any earlier read of the seal. One call does both, since each waits on a saturated link.
+func (s *seal) protectEnd(highest *header) (hasSameBoots bool, err error) {
 	s.witnesses.RecordChange()
-	_, err := IsFenced(s.store, s.incarnation)
-	return err
+	return s.witnesses.MatchesBootToken(getPartition(s.incarnation), highest.Boots)
 }
 
 // restoreCopies puts the copies that a replay through highest needs, and those after highest up to the first gap.

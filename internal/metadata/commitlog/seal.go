@@ -43,9 +43,6 @@ func Seal(runtime sched.Runtime, store backend.Backend, witnesses *logwitness.Cl
 
 func (s *seal) run() (SealResult, error) {
 	result, err := s.fenceAndFindEnd()
-	if err == nil && s.witnesses != nil {
-		err = s.protectEnd()
-	}
 	if err != nil {
 		return SealResult{}, fmt.Errorf("seal log of incarnation %s: %w", s.incarnation, err)
 	}
@@ -61,7 +58,10 @@ func (s *seal) fenceAndFindEnd() (SealResult, error) {
 		return SealResult{}, err
 	}
 	result, walkErr := s.findEnd(highest.Committed) // A copy may supply a batch that it misses.
-	if mayLack, err := s.mayLackCopiedBatches(highest); err != nil || !mayLack {
+	if s.witnesses == nil {
+		return result, walkErr
+	}
+	if hasSameBoots, err := s.protectEnd(highest); err != nil || hasSameBoots || len(highest.Witnesses) == 0 {
 		return result, cmp.Or(err, walkErr)
 	}
 	if err := s.restoreCopies(highest); err != nil {
@@ -70,7 +70,10 @@ func (s *seal) fenceAndFindEnd() (SealResult, error) {
 	if highest, err = readHighestHeader(s.store, s.incarnation); err != nil {
 		return SealResult{}, err
 	}
-	return s.findEnd(highest.Committed)
+	if result, err = s.findEnd(highest.Committed); err == nil {
+		_, err = s.protectEnd(highest)
+	}
+	return result, err
 }
 
 // findEnd walks the batches after committed, and puts them again.
