@@ -57,3 +57,17 @@ A release always flushes. `spec/shard.pml` has counterexamples for a checkpoint 
   Making those take turns whose own first flush was slow left the fastest one to compete with the seven others, for 7.2 s. A pause now starts after all first flushes, and the longest of 72 was 0.9 s.
 
 The scenario with a kill shares one bandwidth limit among the owners. With a limit for each, the last owner had less than the verifier alone offers, and refused it rightly.
+
+## The margin of a kill on a saturated backend, in format 7
+
+`TestOverloadWithDrainsAndLostServers` kills an owner behind links of 192 KiB/s, and needs two cycles of a write, a read and a listing within 10 s. It failed once, and the first guess was the log copies.
+
+| Build | Time for both cycles, s |
+|---|---|
+| `684e2d1` | 6.6, 7.2 |
+| `ac044a1e` | 8.3, 11.7 |
+| The same, with the verifier's earlier workload | 6.7, 7.9, 7.9, 7.4 |
+
+`tenure verify` had gained pipelined chains, which added about a quarter to the load of every fault test. The clusters with overloads have their earlier workload again, and the other clusters keep the chains.
+The margin is thin in every build: as a cluster's first scenario, with eight clusters running, the cycles took up to 12.4 s on `684e2d1` and 13.7 s on `ac044a1e`. No request of the prober took over 7.8 s in the scenarios that completed.
+The takeover is 1.7 to 4.3 s of that, in about 18 serial calls. The rest is queueing afterwards: a batch has about one record there, so the calls' overhead fills the link. One call less in the seal gained nothing measurable.

@@ -78,6 +78,10 @@ func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary, e
 	f := startFixture(t, seed, directory, edits...)
 	options := verify.GetDefaultOptions()
 	options.GroupCount, options.Rate = 8, 200
+	// The bandwidth limits of the overloads assume options.Rate, to which pipelined chains would add about a quarter.
+	if slices.ContainsFunc(scenarios, func(s scenario) bool { return strings.Contains(s.name, "overload") }) {
+		options.SkippedFeatures = []string{string(verify.FeaturePipelining)}
+	}
 	options.CheckCopies = verify.NewCopyCheck(f.GetAdminClient(), clustertest.ReadyTimeout)
 	options.ReadStatus = f.GetAdminClient().ReadStatus
 	verifier, err := verify.Start(t.Context(), f.NewClient(bucketName), options)
