@@ -106,10 +106,10 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Simulation: design and the bugs that it found](simulation.md)
 - [Closing the gaps in the proofs](proofs.md)
 - [An independent audit of the promises](audit.md)
-- [An independent check of client histories at format 7](history-check-format-7.md)
 - [The load generator](load-generator.md)
 - [The baseline](baseline.md)
 - [The cost of each S3 operation](operation-timings.md)
 - [The figures of `a7bf9d5` on one machine](figures-of-a7bf9d5.md)
 - [Tiers of tests, and lanes in CI](test-tiers.md)
 - [A schema for each type, in place of one digest](schemas.md)
+- [An independent check of client histories at format 7](history-check-format-7.md)
