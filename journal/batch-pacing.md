@@ -80,6 +80,13 @@ and a few clients would then lose more. That was not measured, nor were separate
 The saving at 4,000/s holds in every run, and a lone client is no slower. The wide cluster gained 17% in the quiet pair, against 37% above.
 In the last run, 0.02% of its answers at 15,000/s were unprotected, and none in any other.
 
+## Handoffs
+
+At first a checkpoint was exempt only if it was in the batch before the pause began. A release commits several in series, and most arrived during a pause.
+In 40 seeds of `TestReleaseWithDistantWitnessesPausesAShardBriefly`, the longest request had a mean of 97.3 ms and a maximum of 115.3, against 93.4 and 109.9
+without the log's pacer. Now `WaitForCommit` ends the pause of its batch: 93.0 and 110.7 ms. That test raises the round trip after the start,
+which the pacer takes for queueing until its lowest latency has followed.
+
 ## Not tried
 
 The fence get of one batch and the put of the next could share a socket write. That needs the next put to start earlier, which is the opposite of a pause.

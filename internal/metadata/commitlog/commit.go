@@ -39,14 +39,16 @@ func (l *Log) startWriter() {
 	l.runtime.GoOnLoop(l.writeBatch)
 }
 
-// waitForPacer lets the open batch collect more decisions, unless it has a checkpoint or is large enough.
+// waitForPacer lets the open batch collect more decisions, unless it is large enough, or until WaitForCommit waits for it.
 func (l *Log) waitForPacer() {
-	l.mutex.Lock()
-	delay := l.pacer.GetDelay(l.runtime.Now())
-	isUrgent := l.tableSequence == l.getOpenSequence() || len(l.getOpenBatch().waiters) >= sched.EfficientBatchCount
-	l.mutex.Unlock()
-	if delay > 0 && !isUrgent {
-		l.runtime.Sleep(delay)
+	for {
+		l.mutex.Lock()
+		delay := l.pacer.GetDelay(l.runtime.Now())
+		isUrgent := l.awaitedSequence == l.getOpenSequence() || len(l.getOpenBatch().waiters) >= sched.EfficientBatchCount
+		l.mutex.Unlock()
+		if delay == 0 || isUrgent || !l.awaitedChanged.Wait(delay) {
+			return
+		}
 	}
 }
 

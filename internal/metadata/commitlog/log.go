@@ -123,13 +123,16 @@ type Log struct {
 	lastPutTime, putLatency, checkLatency    time.Duration
 	statistics                               Statistics
 	pacer                                    sched.BatchPacer
+	// awaitedSequence is the highest argument of WaitForCommit, and awaitedChanged wakes waitForPacer for it.
+	awaitedSequence uint64
+	awaitedChanged  sched.Signal
 }
 
 // Start returns the log of incarnation, and renews its lease until ctx ends or it is fenced.
 func Start(ctx context.Context, runtime sched.Runtime, store backend.Backend, incarnation clustermap.IncarnationID, options Options, logger *slog.Logger) *Log {
 	log := &Log{
 		runtime: runtime, store: store, incarnation: incarnation, partition: getPartition(incarnation), options: options, logger: logger,
-		pending: []*pendingBatch{{}}, spare: &pendingBatch{}, protection: protection{copyEnded: runtime.NewSignal()},
+		pending: []*pendingBatch{{}}, spare: &pendingBatch{}, protection: protection{copyEnded: runtime.NewSignal()}, awaitedChanged: runtime.NewSignal(),
 	}
 	log.ctx, log.cancel = context.WithCancel(ctx)
 	log.startRenewal()
@@ -186,8 +189,12 @@ func (l *Log) Confirm(sequence uint64, waiter Waiter) {
 	l.startChecker()
 }
 
-// WaitForCommit is the blocking form of Confirm.
+// WaitForCommit is the blocking form of Confirm. A handoff makes several such calls in series, so the pacer does not delay batch sequence.
 func (l *Log) WaitForCommit(sequence uint64) (err error) {
+	l.mutex.Lock()
+	l.awaitedSequence = max(l.awaitedSequence, sequence)
+	l.mutex.Unlock()
+	l.awaitedChanged.Notify()
 	done := l.runtime.NewSignal()
 	l.Confirm(sequence, func(result error) {
 		err = result
