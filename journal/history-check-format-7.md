@@ -1,7 +1,7 @@
 # An independent check of client histories at format 7
 
 A model that wrote none of the code checked the changes since `684e2d1` on real processes, with both backend models. **No request got a wrong answer.**
-It found five bugs in how the cluster leaves a rollback. Four are fixed, and [bug 614](bugs/bug-614-running-controller-writes-to-snapshots.md) is open.
+It found five bugs in how the cluster leaves a rollback. All are fixed, [bug 614](bugs/bug-614-running-controller-writes-to-snapshots.md) after this check had ended.
 The last runs used `956f7d69`, and `5eb74fb6`, which has the same product code. Earlier ones used main as it grew, and the log copies before they landed.
 
 ## Promises and checks
@@ -54,7 +54,7 @@ Directed checks passed for authorization, revocation during a body, retries afte
 | [611](bugs/bug-611-storage-servers-refuse-the-current-disks.md) | On the current disks, storage servers kept advising a recovery, although a waiver sufficed | Not run; it has no waiver | Fixed in `ce2459d9`, and rechecked |
 | [612](bugs/bug-612-owner-paused-across-a-repaired-rollback.md) | An owner that was paused across a repaired rollback stayed unready, and advised a recovery | It repairs no rollback | Fixed in `1e2fa7c7`, and rechecked |
 | [613](bugs/bug-613-maps-on-refused-snapshots.md) | With five or six backend servers, a refused start committed maps on the snapshots, so the current disks were refused too | No, in 9 rounds | Fixed in `2255331e`; 17 of 17 rounds passed |
-| [614](bugs/bug-614-running-controller-writes-to-snapshots.md) | The same, if one metadata server keeps running. It took 3 rounds. With all of them running, 12 of 12 passed | No, in 12 rounds | Open |
+| [614](bugs/bug-614-running-controller-writes-to-snapshots.md) | The same, if one metadata server keeps running. It took 3 rounds. With all of them running, 12 of 12 passed | No, in 12 rounds | Fixed in `a11ee9f8` |
 
 Three backend servers have one replica set, and so hid the last two.
 A wrong guess: the first dead end was blamed on the script, which overwrote its current disks at a second rollback. The logs showed an election on the snapshots, and a run with one rollback then failed alike.
@@ -65,3 +65,8 @@ A wrong guess: the first dead end was blamed on the script, which overwrote its 
 - Bugs 501, 505, 506, 509, 510 and 512 had no directed run. Nor had the fingerprints of formats 1 to 5, or drained and later servers that run during a restore.
 - Restores and recoveries ran as one command on one machine, not as `inspect`, `plan` and `apply` on several. Recoveries from old disks ran without collection.
 - The machine was crowded. Waits above 10 s occurred only with two or more faults that break the assumptions of P5, and were not measured again on idle cores.
+
+## A repetition at `d982c276`
+
+Three product changes followed the check. A model that had written none of them ran the same rollback scripts again for about two minutes each, on both backend models,
+and the reproduction of bug 614. The checker found no violation in about 270,000 attempts.

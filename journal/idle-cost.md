@@ -28,7 +28,7 @@ and 36% in Go's scheduler. The tasks themselves are cheap, and `strace` showed w
 |---|---|---|
 | None | 1.60, 1.51 | |
 | A loop keeps its thread, and wakes another, only after 16 turns that are less than 10 ms apart | 1.41, 1.49 | Kept |
-| And periodic tasks move to the multiples of their intervals, so that they share wake-ups | 1.39, 1.31 | Not kept |
+| And periodic tasks move to the multiples of their intervals, so that they share wake-ups | 1.39, 1.31 | Not kept: `25ede3fa` |
 
 On the busy machine the three had 32,600, 30,600 and 26,400 context switches a second, in one run each, and later runs under more load showed no order.
 At 15,000 creates/s they did not differ by more than their runs. My guess was that the two would halve the cost. They save about 6% and 7% of it.

@@ -27,3 +27,8 @@ So the real clusters now run first, in two lanes, and the rest afterwards. A lan
 The tests of `internal/simulation` reached 45 GB, and three such runs filled a machine of 128 GB. The manual had called that 20 MB for each seed.
 A profile after 24 seeds held the buffers of finished clusters. The likely cause is that servers have `sync.Pool` fields, which the runtime keeps reachable for one more collection:
 with `GOGC=600`, that garbage counts as live, and raises each next goal. With a heap limit of 8 GiB, runs of the package were seen at 7 to 9 GB.
+
+## The duration of CI
+
+At `d982c276`, on 32 cores with warm build caches, CI took 1,474 s: 76 s for the linters and the quick tier, 818 s for the real clusters, and 580 s for the rest.
+The fault suite (767 s) and the simulation under the race detector set those times.
