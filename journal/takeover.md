@@ -68,6 +68,6 @@ The scenario with a kill shares one bandwidth limit among the owners. With a lim
 | `ac044a1e` | 8.3, 11.7 |
 | The same, with the verifier's earlier workload | 6.7, 7.9, 7.9, 7.4 |
 
-`tenure verify` had gained pipelined chains, which added about a quarter to the load of every fault test. The clusters with overloads have their earlier workload again, and the other clusters keep the chains.
+`tenure verify` had gained pipelined chains, which added about a quarter to the load of every fault test. The clusters with overloads have their earlier workload again. That includes all four of `TestFaults`, so only clusters with a selection of other scenarios, such as those under the race detector, send chains.
 The margin is thin in every build: as a cluster's first scenario, with eight clusters running, the cycles took up to 12.4 s on `684e2d1` and 13.7 s on `ac044a1e`. No request of the prober took over 7.8 s in the scenarios that completed.
 The takeover is 1.7 to 4.3 s of that, in about 18 serial calls. The rest is queueing afterwards: a batch has about one record there, so the calls' overhead fills the link. One call less in the seal gained nothing measurable.
