@@ -11,7 +11,7 @@
 //   - ownershipManager admits and seals members, and assigns and moves shards (R8 to R11). It applies slowMemberPolicy
 //     to the pings that gatewayTable collects from heartbeats, and the utilizations that probes return.
 //   - weightManager gives hot shards a weight, which the placement in package clustermap balances.
-//   - storageManager registers and polls storage servers (R23, R24), and allocates volumes. Its repairer copies
+//   - planner.Planner registers and polls storage servers (R23, R24), and allocates volumes. Its repairer copies
 //     replicas (R18, R27).
 //   - changeExecutor applies changes of buckets, access keys and drains exactly once (R15, R19).
 //
@@ -42,7 +42,7 @@
 //
 // A term adds these, which stop after it ends:
 //
-//   - storageManager.runRounds plans volumes and repairs, and the repairer runs one goroutine for each copy.
+//   - planner.Planner.runRounds plans volumes and repairs, and the repairer runs one goroutine for each copy.
 //   - weightManager.startPolls owns the request rates of the shards.
 //   - term.deleteGarbage and term.startLogCollection delete sealed logs and old maps.
 //   - One goroutine runs for each seal, and one for each condemned bucket. Each ends by submitting a transition.
@@ -52,7 +52,7 @@
 // # Lock order
 //
 // No mutex of this package is acquired while another is held. They are term.mutex, detector.mutex, gatewayTable.mutex,
-// latencyTable.mutex, storageManager.stateMutex, repairer.mutex and refusalTable.mutex. Under one,
+// latencyTable.mutex, planner.Planner.stateMutex, repairer.mutex and refusalTable.mutex. Under one,
 // code may notify a sched.Signal, start a goroutine, or send a call without waiting for its reply.
 //
 // # What must never block

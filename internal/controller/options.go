@@ -3,7 +3,7 @@ package controller
 import (
 	"time"
 
-	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/planner"
 )
 
 const (
@@ -11,11 +11,10 @@ const (
 	startupDelay = 250 * time.Millisecond
 	// barrierTimeout limits one check of a bucket by all owners.
 	barrierTimeout = 4 * time.Second
-	// storagePollInterval is the interval between status calls to a storage server. It grows with their number.
-	storagePollInterval = 250 * time.Millisecond
-	// maxCopiesPerServer limits the concurrent copies from, and separately to, one storage server.
-	maxCopiesPerServer = 2
 )
+
+// PlannerOptions is the part of Options for the planner.
+type PlannerOptions = planner.Options
 
 // Options holds the tunables of a Controller. Every metadata server should have the same values.
 type Options struct {
@@ -42,14 +41,7 @@ type Options struct {
 	// MaintenanceInterval separates the rounds that delete sealed logs and old maps.
 	MaintenanceInterval time.Duration
 
-	// VolumeCapacityBytes is the capacity of new volumes, unless a disk is small. It grows with the data up to MaxVolumeCapacityBytes, unless that is 0.
-	VolumeCapacityBytes, MaxVolumeCapacityBytes int64
-	// ReplicaCount is the number of replicas of a new volume, if that many hosts take writes. It is at most clustermap.MaxReplicaCount.
-	ReplicaCount int
-	// StorageTimeout limits a call to a storage server. Two timeouts in sequence mark it as down.
-	StorageTimeout time.Duration
-	// RepairDelay is how long a storage server must be down before its volumes are copied to others.
-	RepairDelay time.Duration
+	PlannerOptions
 }
 
 // GetDefaultOptions returns the default Options.
@@ -64,10 +56,7 @@ func GetDefaultOptions() Options {
 		OutcomeRetention:    time.Hour,
 		StampMargin:         5 * time.Minute,
 		MaintenanceInterval: 5 * time.Second,
-		VolumeCapacityBytes: 1 << 30,
-		ReplicaCount:        clustermap.MinReplicaCount,
-		StorageTimeout:      time.Second,
-		RepairDelay:         time.Minute,
+		PlannerOptions:      planner.GetDefaultOptions(),
 	}
 }
 

@@ -19,15 +19,11 @@ const (
 	maxRefusalCount  = 64
 )
 
-func newNameConflict(holder clustermap.Node) error {
-	return fmt.Errorf("%w: the name %q belongs to the process that runs at %s; stop that process first, or use another name", controllerrpc.ErrRejected, holder.Name, holder.Address)
-}
-
 // probeNameHolder returns an error that rejects a second process, if the gateway or metadata server holder answers.
 // A process with another address is the second one itself, whose address is another spelling of the same socket.
 func probeNameHolder(endpoint rpc.Endpoint, holder clustermap.Node, timeout time.Duration) error {
 	if answering, err := controllerrpc.GetNode.Call(endpoint, holder.GetPeer(), timeout, &rpc.Empty{}); err == nil && answering.Address == holder.Address {
-		return newNameConflict(holder)
+		return controllerrpc.NewNameConflict(holder)
 	} else if err != nil && !errors.Is(err, rpc.ErrRefused) {
 		return fmt.Errorf("%w: %s may still be running", object.ErrUnavailable, holder.GetPeer())
 	}

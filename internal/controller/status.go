@@ -13,14 +13,11 @@ func (t *term) buildStatus() *controllerrpc.Status {
 	status := &controllerrpc.Status{
 		MapVersion: current.Version, ClusterTime: current.ClusterTime, Controller: t.dependencies.Node.Name,
 		LeaseDuration: t.options.LeaseDuration, Members: t.describeMembers(current), Shards: current.Shards,
-		Gateways: t.gateways.listGateways(current), Copies: t.storage.repairs.listCopies(),
+		Gateways: t.gateways.listGateways(current),
 		Refusals: t.refusals.listRefusals(t.runtime.Now()), DrainedNames: current.DrainedNames, BucketCount: len(current.Buckets),
 	}
 	status.Limits = controllerrpc.MeasureLimits(current, len(status.Gateways), t.runtime.GetWallTime().UnixMilli())
-	status.StorageServers, status.Volumes = describeStorage(current, repairPolicy{view: t.storage.getView(current), repairDelay: t.options.RepairDelay})
-	for _, running := range status.Copies {
-		status.Volumes.RebalanceCopyCount += countIf(running.Reason == moveForRebalance.String())
-	}
+	t.storage.DescribeStorage(current, status)
 	return status
 }
 
@@ -52,4 +49,11 @@ func (t *term) describeMembers(current *clustermap.Map) []controllerrpc.MemberSt
 		}
 	}
 	return members
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
 }

@@ -12,6 +12,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/controller/planner"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/object"
 	"tenure/internal/platform/sched"
@@ -29,6 +30,8 @@ var (
 	errHandedOver = errors.New("it is draining, isolated or slow, and another member can lead")
 	errSelfFenced = errors.New("its incarnation was fenced")
 )
+
+type transition = func(*clustermap.Draft)
 
 type submission struct {
 	transition func(*clustermap.Draft)
@@ -65,7 +68,7 @@ type term struct {
 	refusals  refusalTable
 	ownership *ownershipManager
 	changes   *changeExecutor
-	storage   *storageManager
+	storage   *planner.Planner
 
 	// clusterTimeAt is the local time that the map's ClusterTime accounts for. Only the commit goroutine uses it.
 	clusterTimeAt time.Duration
@@ -94,7 +97,8 @@ func newTerm(dependencies Dependencies, options *Options, detector *detector, co
 		maps: t, endpoint: endpoint, runtime: runtime, watcher: dependencies.Watcher, options: options, logger: dependencies.Logger,
 		committed: &t.committed, deleting: map[clustermap.BucketID]bool{},
 	}
-	t.storage = newStorageManager(t, dependencies, options, detector.isCongested, &counters.replicaMoveCount)
+	t.storage = planner.New(plannerMaps{t}, planner.Dependencies{Endpoint: endpoint, Watcher: dependencies.Watcher, Logger: dependencies.Logger},
+		&options.PlannerOptions, detector.isCongested, &counters.replicaMoveCount)
 	return t
 }
 
@@ -168,7 +172,7 @@ func (t *term) startPeriodicWork(ctx context.Context) {
 		t.announcer.announceMap(t.getMap())
 	}
 	t.takeoverDeadline = 0
-	t.runtime.Go(func() { t.storage.runRounds(ctx) })
+	t.runtime.Go(func() { t.storage.RunRounds(ctx) })
 	sched.RunPeriodically(ctx, t.runtime, t.options.MaintenanceInterval, t.deleteGarbage)
 	t.startLogCollection(ctx)
 	(&weightManager{maps: t, endpoint: t.dependencies.Endpoint, options: t.options}).startPolls(ctx)
@@ -204,7 +208,7 @@ func (t *term) commitRound(ctx context.Context) error {
 	}
 	t.ownership.reconcileOwnership(draft)
 	t.ownership.recordHandoffs(draft)
-	resignation := t.ownership.findReasonToResign(draft, t.storage.isCutOff)
+	resignation := t.ownership.findReasonToResign(draft, t.isCutOffFromStorage)
 	if resignation != nil {
 		draft.Controller = 0
 	}
@@ -296,7 +300,7 @@ func (t *term) commitDraft(draft *clustermap.Draft) error {
 	t.committed.Broadcast()
 	if draft.IsChanged() && !isAnnouncementDeferred {
 		t.announcer.announceMap(next)
-		t.storage.wakeRound.Notify()
+		t.storage.WakeRounds()
 	}
 	return nil
 }
@@ -345,7 +349,7 @@ func (t *term) handleRequest(request *controllerrpc.Request) (reply *controllerr
 		t.refusals.recordResult(request.Gateway.Node, err, t.runtime.Now())
 		return reply, err
 	case request.Storage != nil:
-		reply, err = t.storage.handleRegistration(request.Storage)
+		reply, err = t.storage.HandleRegistration(request.Storage)
 		t.refusals.recordResult(request.Storage.Node, err, t.runtime.Now())
 		return reply, err
 	case request.Change != nil:

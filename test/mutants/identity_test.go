@@ -13,16 +13,16 @@ func init() {
 			setTest("internal/storage", "TestTwoReplacementDisksNeverCatchUpFromEachOther"),
 		newMutant(23, "a moved replica is deleted without a handover", "storage/table.go", " && v.handedOverAt == v.entry.ChangedAt", "").
 			setTest("internal/storage", "TestMovedReplicaIsDeletedOnlyAfterBothReplicasHaveItsRecords"),
-		newMutant(23, "an empty disk replaces the last copy", "controller/registration.go", "; len(undeclared) > 0 {", "; len(undeclared) < 0 {").
+		newMutant(23, "an empty disk replaces the last copy", "controller/planner/registration.go", "; len(undeclared) > 0 {", "; len(undeclared) < 0 {").
 			setTest("internal/controller", "TestRegistrationRefusesWrongDisks"),
-		newMutant(27, "an empty disk replaces a former server's last copy", "controller/registration.go",
+		newMutant(27, "an empty disk replaces a former server's last copy", "controller/planner/registration.go",
 			"if volume.HasFormerServer(name) {", "if volume.HasFormerServer(name) {\nreturn nil\n}\nif false {").
 			setTest("internal/controller", "TestSecondMissingDiskWaitsAfterItsReplicasHaveMoved"),
-		newMutant(23, "a replaced disk regains its name", "controller/registration.go", "if !current.Includes(claim.DiskPosition) || ", "if true || ").
+		newMutant(23, "a replaced disk regains its name", "controller/planner/registration.go", "if !current.Includes(claim.DiskPosition) || ", "if true || ").
 			setTest("internal/controller", "TestRegistrationRefusesWrongDisks"),
-		newMutant(23, "the answer of a superseded process rejects its successor", "controller/registration.go", "refusal = nil //", "_ = refusal //").
+		newMutant(23, "the answer of a superseded process rejects its successor", "controller/planner/registration.go", "refusal = nil //", "_ = refusal //").
 			setTest("internal/controller", "TestAnswerOfSupersededProcessRejectsNoSuccessor"),
-		newMutant(24, "a storage disk joins another creation", "controller/registration.go", "if claim.CreationID != current.CreationID {", "if false {").
+		newMutant(24, "a storage disk joins another creation", "controller/planner/registration.go", "if claim.CreationID != current.CreationID {", "if false {").
 			setTest("internal/controller", "TestRegistrationRefusesWrongDisks"),
 		newMutant(24, "a creation begins over existing data", "cluster/identity/admission.go", "slices.Concat(storage.joined, stateless.joined)", "stateless.joined").
 			setTest("internal/cluster/identity", admissionTest),

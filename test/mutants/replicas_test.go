@@ -15,7 +15,7 @@ func init() {
 		newMutant(27, "a second former server replaces the first", "cluster/clustermap/volumes.go",
 			"slices.Concat(copied.FormerServers, []string{previous})", "[]string{previous}").
 			setTest("internal/controller", "TestEachOfTwoFormerServersKeepsItsRecords"),
-		newMutant(2, "a third replica counts as read", "controller/lost.go",
+		newMutant(2, "a third replica counts as read", "controller/planner/lost.go",
 			"slices.Concat(v.getReplicas(volume), ", "slices.Concat(v.getReplicas(volume)[:2], ").
 			setTest("internal/controller", "TestRecordsOfThreeReplicasAreLostOnlyOnceAllAreDeclaredLost"),
 		newMutant(33, "the damage of a third replica is ignored", "storage/extent/intact.go",

@@ -1,6 +1,8 @@
 package controllerrpc
 
 import (
+	"fmt"
+
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
 )
@@ -18,6 +20,11 @@ var (
 	// ErrDeferred lasts until the state of other nodes changes.
 	ErrDeferred = rpc.NewError("controller.deferred", "this process may not join the cluster yet")
 )
+
+// NewNameConflict returns the ErrRejected for a second process with the name of holder.
+func NewNameConflict(holder clustermap.Node) error {
+	return fmt.Errorf("%w: the name %q belongs to the process that runs at %s; stop that process first, or use another name", ErrRejected, holder.Name, holder.Address)
+}
 
 // StorageRegistration claims Node.Name for a storage process. It is a heartbeat once the map lists BootID.
 type StorageRegistration struct {

@@ -1,4 +1,4 @@
-package controller
+package planner
 
 import (
 	"cmp"
@@ -16,12 +16,12 @@ import (
 	"tenure/internal/storage/storagerpc"
 )
 
-// handleRegistration binds a storage server's name to one process and one disk (R23).
-func (s *storageManager) handleRegistration(claim *controllerrpc.StorageRegistration) (*controllerrpc.Reply, error) {
+// HandleRegistration binds a storage server's name to one process and one disk (R23).
+func (s *Planner) HandleRegistration(claim *controllerrpc.StorageRegistration) (*controllerrpc.Reply, error) {
 	if err := controllerrpc.ValidateNode(claim.Node); err != nil {
 		return nil, err
 	}
-	current := s.maps.getMap()
+	current := s.maps.GetMap()
 	if claim.CreationID != current.CreationID {
 		return nil, fmt.Errorf("%w: %s: it has creation ID %016x, and the backend servers hold the map of %016x; mount the right disks, or empty this server's data_dir",
 			controllerrpc.ErrRejected, identity.ErrOtherCreation.Error(), claim.CreationID, current.CreationID)
@@ -43,7 +43,7 @@ func (s *storageManager) handleRegistration(claim *controllerrpc.StorageRegistra
 		}
 	}
 	rollbackRefusal, mayTakeNewDiskID := s.checkOtherHostsCurrent(current, claim), false
-	published, err := s.maps.submitTransition(func(draft *clustermap.Draft) {
+	published, err := s.maps.Submit(func(draft *clustermap.Draft) {
 		if holder := draft.FindStorageServer(claim.Node.Name); holder != nil && holder.BootID != claim.PreviousBootID {
 			refusal = nil // It concerns a former holder. An earlier attempt of the sender may have succeeded meanwhile.
 		} else if refusal = cmp.Or(refusal, checkDiskHistory(draft, claim), rollbackRefusal, s.checkDiskChange(&draft.Map, claim)); refusal == nil && claim.IsRolledBack {
@@ -59,15 +59,15 @@ func (s *storageManager) handleRegistration(claim *controllerrpc.StorageRegistra
 }
 
 // checkPredecessorStopped keeps a second process from displacing one that works. Safety does not depend on it.
-func (s *storageManager) checkPredecessorStopped(listed *clustermap.StorageServer, claim *controllerrpc.StorageRegistration) error {
-	if listed.Address == claim.Node.Address && s.getView(s.maps.getMap()).isServerDown(listed.Name) {
+func (s *Planner) checkPredecessorStopped(listed *clustermap.StorageServer, claim *controllerrpc.StorageRegistration) error {
+	if listed.Address == claim.Node.Address && s.getView(s.maps.GetMap()).isServerDown(listed.Name) {
 		return nil
 	}
 	status, err := storagerpc.GetStatus.Call(s.endpoint, listed.GetPeer(), s.options.StorageTimeout, &storagerpc.StatusRequest{})
 	switch {
 	case err == nil && status.BootID == listed.BootID:
-		return newNameConflict(listed.Node)
-	case err == nil || errors.Is(err, rpc.ErrRefused) || s.getView(s.maps.getMap()).isServerDown(listed.Name):
+		return controllerrpc.NewNameConflict(listed.Node)
+	case err == nil || errors.Is(err, rpc.ErrRefused) || s.getView(s.maps.GetMap()).isServerDown(listed.Name):
 		return nil
 	}
 	return fmt.Errorf("%w: %s may still be running", object.ErrUnavailable, listed.GetPeer())
@@ -89,7 +89,7 @@ func checkDiskHistory(current *clustermap.Draft, claim *controllerrpc.StorageReg
 
 // checkOtherHostsCurrent defers a rolled-back disk unless every other host shows a current one: two old disks may be the first part of a restore (R32).
 // The servers are asked anew, since their last polls may precede that restore.
-func (s *storageManager) checkOtherHostsCurrent(current *clustermap.Map, claim *controllerrpc.StorageRegistration) error {
+func (s *Planner) checkOtherHostsCurrent(current *clustermap.Map, claim *controllerrpc.StorageRegistration) error {
 	if !claim.IsRolledBack {
 		return nil
 	}
@@ -118,7 +118,7 @@ func (s *storageManager) checkOtherHostsCurrent(current *clustermap.Map, claim *
 
 // checkDiskChange refuses an empty disk in place of a volume's last copy, which a failed mount may
 // only hide. It also refuses a replaced disk, unless that is at the name's present address or is needed.
-func (s *storageManager) checkDiskChange(current *clustermap.Map, claim *controllerrpc.StorageRegistration) error {
+func (s *Planner) checkDiskChange(current *clustermap.Map, claim *controllerrpc.StorageRegistration) error {
 	name := claim.Node.Name
 	listed := current.FindStorageServer(name)
 	if listed == nil || listed.DiskID == claim.DiskID || listed.Lost || claim.WasRegistered && listed.Address == claim.Node.Address {
@@ -196,7 +196,7 @@ func (r diskReport) getDiskVersion(bootID clustermap.BootID) clustermap.Version 
 	return r.version
 }
 
-func (s *storageManager) recordHeartbeat(claim *controllerrpc.StorageRegistration) {
+func (s *Planner) recordHeartbeat(claim *controllerrpc.StorageRegistration) {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	state := s.servers[claim.Node.Name]

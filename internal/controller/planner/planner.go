@@ -1,4 +1,5 @@
-package controller
+// Package planner registers and observes storage servers, allocates volumes, and repairs their replicas.
+package planner
 
 import (
 	"context"
@@ -28,10 +29,10 @@ const (
 	downPollCount = 2
 )
 
-// storageManager registers and polls storage servers. One goroutine runs its rounds, each of which
+// Planner registers and polls storage servers. One goroutine runs its rounds, each of which
 // plans volumes and repairs from one view. stateMutex and repairer.mutex are never held together.
-type storageManager struct {
-	maps     mapPublisher
+type Planner struct {
+	maps     MapPublisher
 	endpoint rpc.Endpoint
 	runtime  sched.Runtime
 	options  *Options
@@ -50,9 +51,24 @@ type storageManager struct {
 	firstAnswerAt time.Duration
 }
 
-func newStorageManager(publisher mapPublisher, dependencies Dependencies, options *Options, isCongested func() bool, moveCount *atomic.Uint64) *storageManager {
+// MapPublisher reads and changes the map.
+type MapPublisher interface {
+	GetMap() *clustermap.Map
+	Submit(func(*clustermap.Draft)) (*clustermap.Map, error)
+	SubmitUntilEnd(func(*clustermap.Draft))
+}
+
+// Dependencies holds what a Planner uses.
+type Dependencies struct {
+	Endpoint rpc.Endpoint
+	Watcher  clustermap.Watcher
+	Logger   *slog.Logger
+}
+
+// New returns a Planner.
+func New(publisher MapPublisher, dependencies Dependencies, options *Options, isCongested func() bool, moveCount *atomic.Uint64) *Planner {
 	runtime := dependencies.Endpoint.Runtime
-	s := &storageManager{
+	s := &Planner{
 		maps: publisher, endpoint: dependencies.Endpoint, runtime: runtime, options: options, logger: dependencies.Logger,
 		wakeRound: runtime.NewSignal(), servers: map[string]*serverState{}, isCongested: isCongested,
 	}
@@ -64,10 +80,10 @@ func newStorageManager(publisher mapPublisher, dependencies Dependencies, option
 	return s
 }
 
-// isCutOff reports whether more storage servers run without answering this process than answer it,
+// IsCutOff reports whether more storage servers run without answering this process than answer it,
 // or whether all that answer have long needed a relay, for a cut that isCutInherited does not accept.
-func (s *storageManager) isCutOff(isCutInherited func(rpc.Peer) bool) bool {
-	heartbeatLifetime := s.options.LeaseDuration + controllerrpc.GetStorageHeartbeatInterval(s.maps.getMap())
+func (s *Planner) IsCutOff(leaseDuration time.Duration, isCutInherited func(rpc.Peer) bool) bool {
+	heartbeatLifetime := leaseDuration + controllerrpc.GetStorageHeartbeatInterval(s.maps.GetMap())
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	balance, directCount, relayedCount, now := 0, 0, 0, s.runtime.Now()
@@ -87,14 +103,18 @@ func (s *storageManager) isCutOff(isCutInherited func(rpc.Peer) bool) bool {
 	return balance > 0 || directCount == 0 && relayedCount > 0
 }
 
-func (s *storageManager) runRounds(ctx context.Context) {
+// WakeRounds asks for the next round.
+func (s *Planner) WakeRounds() { s.wakeRound.Notify() }
+
+// RunRounds plans until ctx is canceled.
+func (s *Planner) RunRounds(ctx context.Context) {
 	for ctx.Err() == nil {
-		current := s.maps.getMap()
+		current := s.maps.GetMap()
 		s.startPolls(current)
 		transitions := s.planRound(ctx, current)
 		pause := minRoundInterval
 		if len(transitions) > 0 {
-			s.maps.submitUntilEnd(func(draft *clustermap.Draft) {
+			s.maps.SubmitUntilEnd(func(draft *clustermap.Draft) {
 				for _, transition := range transitions {
 					transition(draft)
 				}
@@ -106,14 +126,14 @@ func (s *storageManager) runRounds(ctx context.Context) {
 	}
 }
 
-func (s *storageManager) planRound(ctx context.Context, current *clustermap.Map) []transition {
+func (s *Planner) planRound(ctx context.Context, current *clustermap.Map) []transition {
 	view := s.getView(current)
 	s.volumes.followMap(current)
 	return slices.Concat(s.planVolumes(current, view), s.repairs.planRound(ctx, &s.volumes, view), planDowntimeUpdates(view, s.options.RepairDelay))
 }
 
 // startPolls sends the status calls that are due, without waiting for them.
-func (s *storageManager) startPolls(current *clustermap.Map) {
+func (s *Planner) startPolls(current *clustermap.Map) {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	maps.DeleteFunc(s.servers, func(name string, _ *serverState) bool { return current.FindStorageServer(name) == nil })
@@ -141,7 +161,7 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 
 // sendPoll asks through a relay if the link to this one is cut. So a cut
 // link does not close the server's volumes, which may be the only ones that some gateway reaches.
-func (s *storageManager) sendPoll(current *clustermap.Map, state *serverState) {
+func (s *Planner) sendPoll(current *clustermap.Map, state *serverState) {
 	request, peer := &storagerpc.StatusRequest{MapVersion: current.Version}, state.GetPeer()
 	storagerpc.GetStatus.Send(s.relaying, peer, s.options.StorageTimeout, request, func(status *storagerpc.Status, err error) {
 		isInconclusive := errors.Is(err, rpc.ErrTimeout) && s.isCongested()
@@ -156,7 +176,7 @@ func (s *storageManager) sendPoll(current *clustermap.Map, state *serverState) {
 }
 
 // recordPoll requires s.stateMutex.
-func (s *storageManager) recordPoll(state *serverState, status *storagerpc.Status, err error) {
+func (s *Planner) recordPoll(state *serverState, status *storagerpc.Status, err error) {
 	wasHealthy, wasDown := state.isHealthy(), state.isDown()
 	if err == nil && status.BootID != state.BootID {
 		err = fmt.Errorf("%w: the process at %s has not registered", rpc.ErrRefused, state.Address)
@@ -182,13 +202,13 @@ func (s *storageManager) recordPoll(state *serverState, status *storagerpc.Statu
 		s.logger.Warn("a storage server's state changed", "name", state.Name, "down", state.isDown(), "error", err)
 	}
 	if state.isHealthy() != wasHealthy || err == nil && slices.ContainsFunc(status.Volumes, func(replica storagerpc.VolumeStatus) bool {
-		return refusesAppends(replica) && isOpenVolume(s.maps.getMap(), replica.ID)
+		return refusesAppends(replica) && isOpenVolume(s.maps.GetMap(), replica.ID)
 	}) {
 		s.wakeRound.Notify()
 	}
 }
 
-func (s *storageManager) getView(current *clustermap.Map) storageView {
+func (s *Planner) getView(current *clustermap.Map) storageView {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	view := storageView{now: s.runtime.Now(), byName: make(map[string]*serverState, len(current.StorageServers))}

@@ -1,4 +1,4 @@
-package controller
+package planner
 
 import (
 	"slices"
@@ -30,7 +30,7 @@ func isOpenVolume(current *clustermap.Map, id clustermap.VolumeID) bool {
 }
 
 // planVolumes seals the open volumes that cannot take appends, and allocates their replacements.
-func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) (transitions []transition) {
+func (s *Planner) planVolumes(current *clustermap.Map, view storageView) (transitions []transition) {
 	view = view.withholdFreeSpace(s.repairs.reservedHosts)
 	policy := repairPolicy{view: view, repairDelay: s.options.RepairDelay}
 	refusing := map[clustermap.VolumeID]bool{}

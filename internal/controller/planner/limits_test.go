@@ -1,4 +1,4 @@
-package controller
+package planner
 
 import (
 	"math/rand/v2"
@@ -26,7 +26,7 @@ func (seededRuntime) Now() time.Duration { return time.Hour }
 
 func TestVolumeLimitRefusesClientsBeforeRelocation(t *testing.T) {
 	view := newStorageView(3, 3, 1)
-	manager := &storageManager{repairs: &repairer{}, options: new(GetDefaultOptions()), runtime: newSeededRuntime()}
+	manager := &Planner{repairs: &repairer{}, options: new(GetDefaultOptions()), runtime: newSeededRuntime()}
 	volumes := make([]clustermap.Volume, controllerrpc.MaxVolumeCount+relocationVolumeCount)
 	for index := range volumes {
 		volumes[index] = clustermap.Volume{ID: clustermap.VolumeID(index + 1), State: clustermap.VolumeSealed}

@@ -1,4 +1,4 @@
-package controller
+package planner
 
 import (
 	"testing"
@@ -14,7 +14,7 @@ import (
 func BenchmarkPlanningRound(b *testing.B) {
 	clustermaptest.RunOnLargeMaps(b, func(b *testing.B, current *clustermap.Map) {
 		runtime, options := sched.NewSystem(), new(GetDefaultOptions())
-		manager := &storageManager{runtime: runtime, options: options, servers: map[string]*serverState{}}
+		manager := &Planner{runtime: runtime, options: options, servers: map[string]*serverState{}}
 		manager.repairs = &repairer{endpoint: rpc.Endpoint{Runtime: runtime}, options: options}
 		for _, server := range current.StorageServers {
 			status := &storagerpc.Status{Ready: true, CapacityBytes: 2 << 40, UsedBytes: 1 << 40, FreeBytes: 1 << 40}

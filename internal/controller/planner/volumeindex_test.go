@@ -1,4 +1,4 @@
-package controller
+package planner
 
 import (
 	"fmt"
@@ -47,7 +47,7 @@ func drawNextMap(t *rapid.T, current *clustermap.Map) *clustermap.Map {
 }
 
 func drawView(t *rapid.T, current *clustermap.Map) storageView {
-	manager := &storageManager{runtime: newSeededRuntime(), servers: map[string]*serverState{}}
+	manager := &Planner{runtime: newSeededRuntime(), servers: map[string]*serverState{}}
 	for _, server := range current.StorageServers {
 		status := &storagerpc.Status{Ready: !drawRarely(t, "not ready"), FreeBytes: 1 << 30}
 		for id := clustermap.VolumeID(1); id <= indexedVolumeCount; id++ {

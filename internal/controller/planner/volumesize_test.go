@@ -1,4 +1,4 @@
-package controller
+package planner
 
 import (
 	"testing"
@@ -10,7 +10,7 @@ import (
 
 // fillingCluster runs the planner on servers whose open volumes of the stable class are full in each round.
 type fillingCluster struct {
-	manager *storageManager
+	manager *Planner
 	view    storageView
 	current *clustermap.Map
 }
@@ -19,7 +19,7 @@ func newFillingCluster(serverCount int, diskBytes int64) *fillingCluster {
 	options := GetDefaultOptions()
 	options.VolumeCapacityBytes, options.MaxVolumeCapacityBytes = 256<<20, 16<<30
 	c := &fillingCluster{view: newStorageView(serverCount, serverCount, 1)}
-	c.manager = &storageManager{repairs: &repairer{}, options: &options, runtime: newSeededRuntime()}
+	c.manager = &Planner{repairs: &repairer{}, options: &options, runtime: newSeededRuntime()}
 	draft := clustermap.NewDraft(&clustermap.Map{NextVolumeID: 1})
 	for _, server := range c.view.servers {
 		server.status.CapacityBytes, server.status.FreeBytes = diskBytes, diskBytes

@@ -1,4 +1,4 @@
-package controller
+package planner
 
 import (
 	"testing"
@@ -25,11 +25,18 @@ func TestSilentStorageServerIsNoReasonToResign(t *testing.T) {
 			require.ErrorIs(t, err, rpc.ErrTimeout)
 		}
 		require.Greater(t, endpoint.GetHealth(server.GetPeer()).GetFailureDuration(), 2*downPollCount*options.StorageTimeout)
-		elected := &term{}
-		elected.published.Store(&clustermap.Map{StorageServers: []clustermap.StorageServer{server}})
-		manager := &storageManager{
+		elected := fixedMaps{current: &clustermap.Map{StorageServers: []clustermap.StorageServer{server}}}
+		manager := &Planner{
 			maps: elected, endpoint: endpoint, runtime: process, options: &options, servers: map[string]*serverState{server.Name: {StorageServer: server}},
 		}
-		require.False(t, manager.isCutOff(func(rpc.Peer) bool { return false }))
+		require.False(t, manager.IsCutOff(2*time.Second, func(rpc.Peer) bool { return false }))
 	}))
 }
+
+// fixedMaps publishes no map.
+type fixedMaps struct {
+	MapPublisher
+	current *clustermap.Map
+}
+
+func (m fixedMaps) GetMap() *clustermap.Map { return m.current }

@@ -1,4 +1,4 @@
-package controller
+package planner
 
 import (
 	"fmt"
@@ -69,6 +69,15 @@ func (r *storageReport) addOtherHolders(volume *clustermap.Volume, replicas, sen
 	}
 	r.summary.UnmergedCount += countIf(volume.IsUnmerged())
 	r.summary.LostCount += countIf(volume.Lost)
+}
+
+// DescribeStorage fills the storage servers, volumes and copies of status.
+func (s *Planner) DescribeStorage(current *clustermap.Map, status *controllerrpc.Status) {
+	status.Copies = s.repairs.listCopies()
+	status.StorageServers, status.Volumes = describeStorage(current, repairPolicy{view: s.getView(current), repairDelay: s.options.RepairDelay})
+	for _, running := range status.Copies {
+		status.Volumes.RebalanceCopyCount += countIf(running.Reason == moveForRebalance.String())
+	}
 }
 
 // describeStorage returns the status of each storage server, and the totals over all volumes.

@@ -1,0 +1,31 @@
+package planner
+
+import (
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+)
+
+const (
+	// storagePollInterval is the interval between status calls to a storage server. It grows with their number.
+	storagePollInterval = 250 * time.Millisecond
+	// maxCopiesPerServer limits the concurrent copies from, and separately to, one storage server.
+	maxCopiesPerServer = 2
+)
+
+// Options holds the tunables of a Planner. Every metadata server should have the same values.
+type Options struct {
+	// VolumeCapacityBytes is the capacity of new volumes, unless a disk is small. It grows with the data up to MaxVolumeCapacityBytes, unless that is 0.
+	VolumeCapacityBytes, MaxVolumeCapacityBytes int64
+	// ReplicaCount is the number of replicas of a new volume, if that many hosts take writes. It is at most clustermap.MaxReplicaCount.
+	ReplicaCount int
+	// StorageTimeout limits a call to a storage server. Two timeouts in sequence mark it as down.
+	StorageTimeout time.Duration
+	// RepairDelay is how long a storage server must be down before its volumes are copied to others.
+	RepairDelay time.Duration
+}
+
+// GetDefaultOptions returns the default Options.
+func GetDefaultOptions() Options {
+	return Options{VolumeCapacityBytes: 1 << 30, ReplicaCount: clustermap.MinReplicaCount, StorageTimeout: time.Second, RepairDelay: time.Minute}
+}
