@@ -116,6 +116,9 @@ func (m *Map) getSealVersion(incarnation IncarnationID) Version {
 // IsEligible reports whether the member should own shards and may be the controller.
 func (m *Member) IsEligible() bool { return m.CanOwnShards() && !m.Slow }
 
+// GetPlanner returns the member that manages storage, or 0 if there is none.
+func (m *Map) GetPlanner() IncarnationID { return cmp.Or(m.Planner, m.Controller) }
+
 // CanOwnShards reports whether the member takes shards when no member is eligible.
 func (m *Member) CanOwnShards() bool { return !m.Draining && !m.Isolated }
 

@@ -62,8 +62,10 @@ type Map struct {
 	Version     Version
 	ClusterTime ClusterTime
 	// Controller is the member that committed this map, or 0 if it resigned.
-	Controller     IncarnationID
-	Members        []Member // Sorted by Incarnation.
+	Controller IncarnationID
+	// Planner is the member that manages storage, or 0 if Controller does. See GetPlanner.
+	Planner        IncarnationID `msg:",omitempty"`
+	Members        []Member      // Sorted by Incarnation.
 	Shards         []Shard
 	StorageServers []StorageServer // Sorted by Name.
 	Volumes        VolumeList
@@ -152,6 +154,8 @@ type Node struct {
 type Member struct {
 	Node
 	Incarnation IncarnationID
+	// Dedicated is set for the controller, its standbys and the planner of a large cluster. Such a member takes shards only if no other can.
+	Dedicated bool `msg:",omitempty"`
 	// Draining is set if Stopping is set, or Name is in Map.DrainedNames.
 	Draining bool
 	// Stopping is set once the process has asked to hand over its shards and exit.
@@ -396,6 +400,7 @@ type Delta struct {
 	LossAcceptedAt        Version `msg:",omitempty"`
 	ClusterTime           ClusterTime
 	Controller            IncarnationID
+	Planner               IncarnationID `msg:",omitempty"`
 	NextVolumeID          VolumeID
 	NextBucketID          BucketID
 	ShardCount            uint16

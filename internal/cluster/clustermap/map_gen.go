@@ -943,8 +943,8 @@ func (z CreationID) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(42)
-	var zb0001Mask uint64 /* 42 bits */
+	zb0001Len := uint32(43)
+	var zb0001Mask uint64 /* 43 bits */
 	_ = zb0001Mask
 	if z.CreationID == 0 {
 		zb0001Len--
@@ -966,129 +966,133 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.RequestAgeLimit == 0 {
+	if z.Planner == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x100
 	}
-	if z.MinStamp == 0 {
+	if z.RequestAgeLimit == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.RevokedAt == 0 {
+	if z.MinStamp == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.DayLength == 0 {
+	if z.RevokedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.StorageFull == false {
+	if z.DayLength == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Shards == nil {
+	if z.StorageFull == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Members == nil {
+	if z.Shards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.RemovedMembers == nil {
+	if z.Members == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.StorageServers == nil {
+	if z.RemovedMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.RemovedStorageServers == nil {
+	if z.StorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Volumes == nil {
+	if z.RemovedStorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.RemovedVolumes == nil {
+	if z.Volumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Buckets == nil {
+	if z.RemovedVolumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.RemovedBuckets == nil {
+	if z.Buckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.AccessKeys == nil {
+	if z.RemovedBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.RemovedAccessKeys == nil {
+	if z.AccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.SealedLogs == nil {
+	if z.RemovedAccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.RemovedSealedLogs == nil {
+	if z.SealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.DrainedNames == nil {
+	if z.RemovedSealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.RemovedDrainedNames == nil {
+	if z.DrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Outcomes == nil {
+	if z.RemovedDrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.RemovedOutcomes == nil {
+	if z.Outcomes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Handoffs == nil {
+	if z.RemovedOutcomes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.RemovedHandoffs == nil {
+	if z.Handoffs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.LossAcceptedBelow == 0 {
+	if z.RemovedHandoffs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.LogSeals == nil {
+	if z.LossAcceptedBelow == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.RemovedLogSeals == nil {
+	if z.LogSeals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.FormerDisks == nil {
+	if z.RemovedLogSeals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.RemovedFormerDisks == nil {
+	if z.FormerDisks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.RefusedTerms == nil {
+	if z.RemovedFormerDisks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.RemovedRefusedTerms == nil {
+	if z.RefusedTerms == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
+	}
+	if z.RemovedRefusedTerms == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1129,6 +1133,11 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Controller"
 		o = append(o, 0xaa, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72)
 		o = msgp.AppendUint64(o, uint64(z.Controller))
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Planner"
+			o = append(o, 0xa7, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x72)
+			o = msgp.AppendUint64(o, uint64(z.Planner))
+		}
 		// string "NextVolumeID"
 		o = append(o, 0xac, 0x4e, 0x65, 0x78, 0x74, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x49, 0x44)
 		o = msgp.AppendUint32(o, uint32(z.NextVolumeID))
@@ -1138,32 +1147,32 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "ShardCount"
 		o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 		o = msgp.AppendUint16(o, z.ShardCount)
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "RequestAgeLimit"
 			o = append(o, 0xaf, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x41, 0x67, 0x65, 0x4c, 0x69, 0x6d, 0x69, 0x74)
 			o = msgp.AppendDuration(o, z.RequestAgeLimit)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "MinStamp"
 			o = append(o, 0xa8, 0x4d, 0x69, 0x6e, 0x53, 0x74, 0x61, 0x6d, 0x70)
 			o = msgp.AppendInt64(o, int64(z.MinStamp))
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "RevokedAt"
 			o = append(o, 0xa9, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.RevokedAt))
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "DayLength"
 			o = append(o, 0xa9, 0x44, 0x61, 0x79, 0x4c, 0x65, 0x6e, 0x67, 0x74, 0x68)
 			o = msgp.AppendDuration(o, z.DayLength)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "StorageFull"
 			o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x46, 0x75, 0x6c, 0x6c)
 			o = msgp.AppendBool(o, z.StorageFull)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Shards"
 			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
@@ -1181,7 +1190,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Members"
 			o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -1193,7 +1202,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "RemovedMembers"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedMembers)))
@@ -1201,7 +1210,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedMembers[za0003]))
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "StorageServers"
 			o = append(o, 0xae, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.StorageServers)))
@@ -1213,7 +1222,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "RemovedStorageServers"
 			o = append(o, 0xb5, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedStorageServers)))
@@ -1221,7 +1230,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedStorageServers[za0005])
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Volumes"
 			o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
@@ -1233,7 +1242,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "RemovedVolumes"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedVolumes)))
@@ -1241,7 +1250,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedVolumes[za0007]))
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Buckets"
 			o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
@@ -1253,7 +1262,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "RemovedBuckets"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedBuckets)))
@@ -1261,7 +1270,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedBuckets[za0009]))
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "AccessKeys"
 			o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
@@ -1273,7 +1282,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "RemovedAccessKeys"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedAccessKeys)))
@@ -1281,7 +1290,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedAccessKeys[za0011])
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "SealedLogs"
 			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
@@ -1289,7 +1298,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0012]))
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "RemovedSealedLogs"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedSealedLogs)))
@@ -1297,7 +1306,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedSealedLogs[za0013]))
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "DrainedNames"
 			o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
@@ -1305,7 +1314,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.DrainedNames[za0014])
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "RemovedDrainedNames"
 			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedDrainedNames)))
@@ -1313,7 +1322,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedDrainedNames[za0015])
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Outcomes"
 			o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
@@ -1325,7 +1334,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "RemovedOutcomes"
 			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedOutcomes)))
@@ -1333,7 +1342,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedOutcomes[za0017])
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Handoffs"
 			o = append(o, 0xa8, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
@@ -1345,7 +1354,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "RemovedHandoffs"
 			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedHandoffs)))
@@ -1353,12 +1362,12 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.RemovedHandoffs[za0019])
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "LossAcceptedBelow"
 			o = append(o, 0xb1, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x42, 0x65, 0x6c, 0x6f, 0x77)
 			o = msgp.AppendUint32(o, uint32(z.LossAcceptedBelow))
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "LogSeals"
 			o = append(o, 0xa8, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.LogSeals)))
@@ -1370,7 +1379,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "RemovedLogSeals"
 			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedLogSeals)))
@@ -1378,7 +1387,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedLogSeals[za0021]))
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "FormerDisks"
 			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
@@ -1390,7 +1399,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "RemovedFormerDisks"
 			o = append(o, 0xb2, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedFormerDisks)))
@@ -1398,7 +1407,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedFormerDisks[za0023]))
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "RefusedTerms"
 			o = append(o, 0xac, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RefusedTerms)))
@@ -1406,7 +1415,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0024]))
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "RemovedRefusedTerms"
 			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedRefusedTerms)))
@@ -1520,25 +1529,35 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Controller = IncarnationID(zb0009)
 			}
-		case "NextVolumeID":
+		case "Planner":
 			{
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0010 uint64
+				zb0010, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "NextVolumeID")
+					err = msgp.WrapError(err, "Planner")
 					return
 				}
-				z.NextVolumeID = VolumeID(zb0010)
+				z.Planner = IncarnationID(zb0010)
 			}
-		case "NextBucketID":
+		case "NextVolumeID":
 			{
 				var zb0011 uint32
 				zb0011, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "NextVolumeID")
+					return
+				}
+				z.NextVolumeID = VolumeID(zb0011)
+			}
+		case "NextBucketID":
+			{
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "NextBucketID")
 					return
 				}
-				z.NextBucketID = BucketID(zb0011)
+				z.NextBucketID = BucketID(zb0012)
 			}
 		case "ShardCount":
 			z.ShardCount, bts, err = msgp.ReadUint16Bytes(bts)
@@ -1554,23 +1573,23 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "MinStamp":
 			{
-				var zb0012 int64
-				zb0012, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0013 int64
+				zb0013, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "MinStamp")
 					return
 				}
-				z.MinStamp = ClusterTime(zb0012)
+				z.MinStamp = ClusterTime(zb0013)
 			}
 		case "RevokedAt":
 			{
-				var zb0013 uint64
-				zb0013, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0014 uint64
+				zb0014, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RevokedAt")
 					return
 				}
-				z.RevokedAt = Version(zb0013)
+				z.RevokedAt = Version(zb0014)
 			}
 		case "DayLength":
 			z.DayLength, bts, err = msgp.ReadDurationBytes(bts)
@@ -1585,34 +1604,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Shards":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shards")
 				return
 			}
-			if zb0014 > zaffed733limitArrays {
+			if zb0015 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Shards) >= int(zb0014) {
-				z.Shards = (z.Shards)[:zb0014]
+			if cap(z.Shards) >= int(zb0015) {
+				z.Shards = (z.Shards)[:zb0015]
 			} else {
-				z.Shards = make([]ShardChange, zb0014)
+				z.Shards = make([]ShardChange, zb0015)
 			}
 			for za0001 := range z.Shards {
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Shards", za0001)
 					return
 				}
-				if zb0015 > zaffed733limitMaps {
+				if zb0016 > zaffed733limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0015 > 0 {
-					zb0015--
+				for zb0016 > 0 {
+					zb0016--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Shards", za0001)
@@ -1621,13 +1640,13 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "ID":
 						{
-							var zb0016 uint16
-							zb0016, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0017 uint16
+							zb0017, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Shards", za0001, "ID")
 								return
 							}
-							z.Shards[za0001].ID = ShardID(zb0016)
+							z.Shards[za0001].ID = ShardID(zb0017)
 						}
 					case "Shard":
 						bts, err = z.Shards[za0001].Shard.UnmarshalMsg(bts)
@@ -1645,20 +1664,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Members":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Members")
 				return
 			}
-			if zb0017 > zaffed733limitArrays {
+			if zb0018 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Members) >= int(zb0017) {
-				z.Members = (z.Members)[:zb0017]
+			if cap(z.Members) >= int(zb0018) {
+				z.Members = (z.Members)[:zb0018]
 			} else {
-				z.Members = make([]Member, zb0017)
+				z.Members = make([]Member, zb0018)
 			}
 			for za0002 := range z.Members {
 				bts, err = z.Members[za0002].UnmarshalMsg(bts)
@@ -1668,47 +1687,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedMembers":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedMembers")
 				return
 			}
-			if zb0018 > zaffed733limitArrays {
+			if zb0019 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedMembers) >= int(zb0018) {
-				z.RemovedMembers = (z.RemovedMembers)[:zb0018]
+			if cap(z.RemovedMembers) >= int(zb0019) {
+				z.RemovedMembers = (z.RemovedMembers)[:zb0019]
 			} else {
-				z.RemovedMembers = make([]IncarnationID, zb0018)
+				z.RemovedMembers = make([]IncarnationID, zb0019)
 			}
 			for za0003 := range z.RemovedMembers {
 				{
-					var zb0019 uint64
-					zb0019, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0020 uint64
+					zb0020, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedMembers", za0003)
 						return
 					}
-					z.RemovedMembers[za0003] = IncarnationID(zb0019)
+					z.RemovedMembers[za0003] = IncarnationID(zb0020)
 				}
 			}
 		case "StorageServers":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "StorageServers")
 				return
 			}
-			if zb0020 > zaffed733limitArrays {
+			if zb0021 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.StorageServers) >= int(zb0020) {
-				z.StorageServers = (z.StorageServers)[:zb0020]
+			if cap(z.StorageServers) >= int(zb0021) {
+				z.StorageServers = (z.StorageServers)[:zb0021]
 			} else {
-				z.StorageServers = make([]StorageServer, zb0020)
+				z.StorageServers = make([]StorageServer, zb0021)
 			}
 			for za0004 := range z.StorageServers {
 				bts, err = z.StorageServers[za0004].UnmarshalMsg(bts)
@@ -1718,20 +1737,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedStorageServers":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedStorageServers")
 				return
 			}
-			if zb0021 > zaffed733limitArrays {
+			if zb0022 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedStorageServers) >= int(zb0021) {
-				z.RemovedStorageServers = (z.RemovedStorageServers)[:zb0021]
+			if cap(z.RemovedStorageServers) >= int(zb0022) {
+				z.RemovedStorageServers = (z.RemovedStorageServers)[:zb0022]
 			} else {
-				z.RemovedStorageServers = make([]string, zb0021)
+				z.RemovedStorageServers = make([]string, zb0022)
 			}
 			for za0005 := range z.RemovedStorageServers {
 				z.RemovedStorageServers[za0005], bts, err = msgp.ReadStringBytes(bts)
@@ -1741,20 +1760,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Volumes":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Volumes")
 				return
 			}
-			if zb0022 > zaffed733limitArrays {
+			if zb0023 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Volumes) >= int(zb0022) {
-				z.Volumes = (z.Volumes)[:zb0022]
+			if cap(z.Volumes) >= int(zb0023) {
+				z.Volumes = (z.Volumes)[:zb0023]
 			} else {
-				z.Volumes = make([]Volume, zb0022)
+				z.Volumes = make([]Volume, zb0023)
 			}
 			for za0006 := range z.Volumes {
 				bts, err = z.Volumes[za0006].UnmarshalMsg(bts)
@@ -1764,47 +1783,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedVolumes":
-			var zb0023 uint32
-			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedVolumes")
 				return
 			}
-			if zb0023 > zaffed733limitArrays {
+			if zb0024 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedVolumes) >= int(zb0023) {
-				z.RemovedVolumes = (z.RemovedVolumes)[:zb0023]
+			if cap(z.RemovedVolumes) >= int(zb0024) {
+				z.RemovedVolumes = (z.RemovedVolumes)[:zb0024]
 			} else {
-				z.RemovedVolumes = make([]VolumeID, zb0023)
+				z.RemovedVolumes = make([]VolumeID, zb0024)
 			}
 			for za0007 := range z.RemovedVolumes {
 				{
-					var zb0024 uint32
-					zb0024, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0025 uint32
+					zb0025, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedVolumes", za0007)
 						return
 					}
-					z.RemovedVolumes[za0007] = VolumeID(zb0024)
+					z.RemovedVolumes[za0007] = VolumeID(zb0025)
 				}
 			}
 		case "Buckets":
-			var zb0025 uint32
-			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Buckets")
 				return
 			}
-			if zb0025 > zaffed733limitArrays {
+			if zb0026 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Buckets) >= int(zb0025) {
-				z.Buckets = (z.Buckets)[:zb0025]
+			if cap(z.Buckets) >= int(zb0026) {
+				z.Buckets = (z.Buckets)[:zb0026]
 			} else {
-				z.Buckets = make([]Bucket, zb0025)
+				z.Buckets = make([]Bucket, zb0026)
 			}
 			for za0008 := range z.Buckets {
 				bts, err = z.Buckets[za0008].UnmarshalMsg(bts)
@@ -1814,47 +1833,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedBuckets":
-			var zb0026 uint32
-			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0027 uint32
+			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedBuckets")
 				return
 			}
-			if zb0026 > zaffed733limitArrays {
+			if zb0027 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedBuckets) >= int(zb0026) {
-				z.RemovedBuckets = (z.RemovedBuckets)[:zb0026]
+			if cap(z.RemovedBuckets) >= int(zb0027) {
+				z.RemovedBuckets = (z.RemovedBuckets)[:zb0027]
 			} else {
-				z.RemovedBuckets = make([]BucketID, zb0026)
+				z.RemovedBuckets = make([]BucketID, zb0027)
 			}
 			for za0009 := range z.RemovedBuckets {
 				{
-					var zb0027 uint32
-					zb0027, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0028 uint32
+					zb0028, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedBuckets", za0009)
 						return
 					}
-					z.RemovedBuckets[za0009] = BucketID(zb0027)
+					z.RemovedBuckets[za0009] = BucketID(zb0028)
 				}
 			}
 		case "AccessKeys":
-			var zb0028 uint32
-			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AccessKeys")
 				return
 			}
-			if zb0028 > zaffed733limitArrays {
+			if zb0029 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AccessKeys) >= int(zb0028) {
-				z.AccessKeys = (z.AccessKeys)[:zb0028]
+			if cap(z.AccessKeys) >= int(zb0029) {
+				z.AccessKeys = (z.AccessKeys)[:zb0029]
 			} else {
-				z.AccessKeys = make([]AccessKey, zb0028)
+				z.AccessKeys = make([]AccessKey, zb0029)
 			}
 			for za0010 := range z.AccessKeys {
 				bts, err = z.AccessKeys[za0010].UnmarshalMsg(bts)
@@ -1864,20 +1883,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedAccessKeys":
-			var zb0029 uint32
-			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0030 uint32
+			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedAccessKeys")
 				return
 			}
-			if zb0029 > zaffed733limitArrays {
+			if zb0030 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedAccessKeys) >= int(zb0029) {
-				z.RemovedAccessKeys = (z.RemovedAccessKeys)[:zb0029]
+			if cap(z.RemovedAccessKeys) >= int(zb0030) {
+				z.RemovedAccessKeys = (z.RemovedAccessKeys)[:zb0030]
 			} else {
-				z.RemovedAccessKeys = make([]string, zb0029)
+				z.RemovedAccessKeys = make([]string, zb0030)
 			}
 			for za0011 := range z.RemovedAccessKeys {
 				z.RemovedAccessKeys[za0011], bts, err = msgp.ReadStringBytes(bts)
@@ -1887,74 +1906,74 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "SealedLogs":
-			var zb0030 uint32
-			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SealedLogs")
 				return
 			}
-			if zb0030 > zaffed733limitArrays {
+			if zb0031 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealedLogs) >= int(zb0030) {
-				z.SealedLogs = (z.SealedLogs)[:zb0030]
+			if cap(z.SealedLogs) >= int(zb0031) {
+				z.SealedLogs = (z.SealedLogs)[:zb0031]
 			} else {
-				z.SealedLogs = make([]IncarnationID, zb0030)
+				z.SealedLogs = make([]IncarnationID, zb0031)
 			}
 			for za0012 := range z.SealedLogs {
 				{
-					var zb0031 uint64
-					zb0031, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0032 uint64
+					zb0032, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "SealedLogs", za0012)
 						return
 					}
-					z.SealedLogs[za0012] = IncarnationID(zb0031)
+					z.SealedLogs[za0012] = IncarnationID(zb0032)
 				}
 			}
 		case "RemovedSealedLogs":
-			var zb0032 uint32
-			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0033 uint32
+			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedSealedLogs")
 				return
 			}
-			if zb0032 > zaffed733limitArrays {
+			if zb0033 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedSealedLogs) >= int(zb0032) {
-				z.RemovedSealedLogs = (z.RemovedSealedLogs)[:zb0032]
+			if cap(z.RemovedSealedLogs) >= int(zb0033) {
+				z.RemovedSealedLogs = (z.RemovedSealedLogs)[:zb0033]
 			} else {
-				z.RemovedSealedLogs = make([]IncarnationID, zb0032)
+				z.RemovedSealedLogs = make([]IncarnationID, zb0033)
 			}
 			for za0013 := range z.RemovedSealedLogs {
 				{
-					var zb0033 uint64
-					zb0033, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0034 uint64
+					zb0034, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedSealedLogs", za0013)
 						return
 					}
-					z.RemovedSealedLogs[za0013] = IncarnationID(zb0033)
+					z.RemovedSealedLogs[za0013] = IncarnationID(zb0034)
 				}
 			}
 		case "DrainedNames":
-			var zb0034 uint32
-			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0035 uint32
+			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DrainedNames")
 				return
 			}
-			if zb0034 > zaffed733limitArrays {
+			if zb0035 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DrainedNames) >= int(zb0034) {
-				z.DrainedNames = (z.DrainedNames)[:zb0034]
+			if cap(z.DrainedNames) >= int(zb0035) {
+				z.DrainedNames = (z.DrainedNames)[:zb0035]
 			} else {
-				z.DrainedNames = make([]string, zb0034)
+				z.DrainedNames = make([]string, zb0035)
 			}
 			for za0014 := range z.DrainedNames {
 				z.DrainedNames[za0014], bts, err = msgp.ReadStringBytes(bts)
@@ -1964,20 +1983,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedDrainedNames":
-			var zb0035 uint32
-			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0036 uint32
+			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedDrainedNames")
 				return
 			}
-			if zb0035 > zaffed733limitArrays {
+			if zb0036 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedDrainedNames) >= int(zb0035) {
-				z.RemovedDrainedNames = (z.RemovedDrainedNames)[:zb0035]
+			if cap(z.RemovedDrainedNames) >= int(zb0036) {
+				z.RemovedDrainedNames = (z.RemovedDrainedNames)[:zb0036]
 			} else {
-				z.RemovedDrainedNames = make([]string, zb0035)
+				z.RemovedDrainedNames = make([]string, zb0036)
 			}
 			for za0015 := range z.RemovedDrainedNames {
 				z.RemovedDrainedNames[za0015], bts, err = msgp.ReadStringBytes(bts)
@@ -1987,20 +2006,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Outcomes":
-			var zb0036 uint32
-			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0037 uint32
+			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Outcomes")
 				return
 			}
-			if zb0036 > zaffed733limitArrays {
+			if zb0037 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Outcomes) >= int(zb0036) {
-				z.Outcomes = (z.Outcomes)[:zb0036]
+			if cap(z.Outcomes) >= int(zb0037) {
+				z.Outcomes = (z.Outcomes)[:zb0037]
 			} else {
-				z.Outcomes = make([]Outcome, zb0036)
+				z.Outcomes = make([]Outcome, zb0037)
 			}
 			for za0016 := range z.Outcomes {
 				bts, err = z.Outcomes[za0016].UnmarshalMsg(bts)
@@ -2010,20 +2029,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedOutcomes":
-			var zb0037 uint32
-			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0038 uint32
+			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedOutcomes")
 				return
 			}
-			if zb0037 > zaffed733limitArrays {
+			if zb0038 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedOutcomes) >= int(zb0037) {
-				z.RemovedOutcomes = (z.RemovedOutcomes)[:zb0037]
+			if cap(z.RemovedOutcomes) >= int(zb0038) {
+				z.RemovedOutcomes = (z.RemovedOutcomes)[:zb0038]
 			} else {
-				z.RemovedOutcomes = make([]string, zb0037)
+				z.RemovedOutcomes = make([]string, zb0038)
 			}
 			for za0017 := range z.RemovedOutcomes {
 				z.RemovedOutcomes[za0017], bts, err = msgp.ReadStringBytes(bts)
@@ -2033,20 +2052,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Handoffs":
-			var zb0038 uint32
-			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0039 uint32
+			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Handoffs")
 				return
 			}
-			if zb0038 > zaffed733limitArrays {
+			if zb0039 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Handoffs) >= int(zb0038) {
-				z.Handoffs = (z.Handoffs)[:zb0038]
+			if cap(z.Handoffs) >= int(zb0039) {
+				z.Handoffs = (z.Handoffs)[:zb0039]
 			} else {
-				z.Handoffs = make([]Handoff, zb0038)
+				z.Handoffs = make([]Handoff, zb0039)
 			}
 			for za0018 := range z.Handoffs {
 				bts, err = z.Handoffs[za0018].UnmarshalMsg(bts)
@@ -2056,20 +2075,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedHandoffs":
-			var zb0039 uint32
-			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0040 uint32
+			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedHandoffs")
 				return
 			}
-			if zb0039 > zaffed733limitArrays {
+			if zb0040 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedHandoffs) >= int(zb0039) {
-				z.RemovedHandoffs = (z.RemovedHandoffs)[:zb0039]
+			if cap(z.RemovedHandoffs) >= int(zb0040) {
+				z.RemovedHandoffs = (z.RemovedHandoffs)[:zb0040]
 			} else {
-				z.RemovedHandoffs = make([]uint64, zb0039)
+				z.RemovedHandoffs = make([]uint64, zb0040)
 			}
 			for za0019 := range z.RemovedHandoffs {
 				z.RemovedHandoffs[za0019], bts, err = msgp.ReadUint64Bytes(bts)
@@ -2080,29 +2099,29 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "LossAcceptedBelow":
 			{
-				var zb0040 uint32
-				zb0040, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0041 uint32
+				zb0041, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LossAcceptedBelow")
 					return
 				}
-				z.LossAcceptedBelow = VolumeID(zb0040)
+				z.LossAcceptedBelow = VolumeID(zb0041)
 			}
 		case "LogSeals":
-			var zb0041 uint32
-			zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0042 uint32
+			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LogSeals")
 				return
 			}
-			if zb0041 > zaffed733limitArrays {
+			if zb0042 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.LogSeals) >= int(zb0041) {
-				z.LogSeals = (z.LogSeals)[:zb0041]
+			if cap(z.LogSeals) >= int(zb0042) {
+				z.LogSeals = (z.LogSeals)[:zb0042]
 			} else {
-				z.LogSeals = make([]LogSeal, zb0041)
+				z.LogSeals = make([]LogSeal, zb0042)
 			}
 			for za0020 := range z.LogSeals {
 				bts, err = z.LogSeals[za0020].UnmarshalMsg(bts)
@@ -2112,47 +2131,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedLogSeals":
-			var zb0042 uint32
-			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0043 uint32
+			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedLogSeals")
 				return
 			}
-			if zb0042 > zaffed733limitArrays {
+			if zb0043 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedLogSeals) >= int(zb0042) {
-				z.RemovedLogSeals = (z.RemovedLogSeals)[:zb0042]
+			if cap(z.RemovedLogSeals) >= int(zb0043) {
+				z.RemovedLogSeals = (z.RemovedLogSeals)[:zb0043]
 			} else {
-				z.RemovedLogSeals = make([]IncarnationID, zb0042)
+				z.RemovedLogSeals = make([]IncarnationID, zb0043)
 			}
 			for za0021 := range z.RemovedLogSeals {
 				{
-					var zb0043 uint64
-					zb0043, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0044 uint64
+					zb0044, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedLogSeals", za0021)
 						return
 					}
-					z.RemovedLogSeals[za0021] = IncarnationID(zb0043)
+					z.RemovedLogSeals[za0021] = IncarnationID(zb0044)
 				}
 			}
 		case "FormerDisks":
-			var zb0044 uint32
-			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0045 uint32
+			zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "FormerDisks")
 				return
 			}
-			if zb0044 > zaffed733limitArrays {
+			if zb0045 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.FormerDisks) >= int(zb0044) {
-				z.FormerDisks = (z.FormerDisks)[:zb0044]
+			if cap(z.FormerDisks) >= int(zb0045) {
+				z.FormerDisks = (z.FormerDisks)[:zb0045]
 			} else {
-				z.FormerDisks = make([]FormerDisk, zb0044)
+				z.FormerDisks = make([]FormerDisk, zb0045)
 			}
 			for za0022 := range z.FormerDisks {
 				bts, err = z.FormerDisks[za0022].UnmarshalMsg(bts)
@@ -2162,84 +2181,84 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedFormerDisks":
-			var zb0045 uint32
-			zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0046 uint32
+			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedFormerDisks")
 				return
 			}
-			if zb0045 > zaffed733limitArrays {
+			if zb0046 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedFormerDisks) >= int(zb0045) {
-				z.RemovedFormerDisks = (z.RemovedFormerDisks)[:zb0045]
+			if cap(z.RemovedFormerDisks) >= int(zb0046) {
+				z.RemovedFormerDisks = (z.RemovedFormerDisks)[:zb0046]
 			} else {
-				z.RemovedFormerDisks = make([]DiskID, zb0045)
+				z.RemovedFormerDisks = make([]DiskID, zb0046)
 			}
 			for za0023 := range z.RemovedFormerDisks {
 				{
-					var zb0046 uint32
-					zb0046, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0047 uint32
+					zb0047, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedFormerDisks", za0023)
 						return
 					}
-					z.RemovedFormerDisks[za0023] = DiskID(zb0046)
+					z.RemovedFormerDisks[za0023] = DiskID(zb0047)
 				}
 			}
 		case "RefusedTerms":
-			var zb0047 uint32
-			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0048 uint32
+			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RefusedTerms")
 				return
 			}
-			if zb0047 > zaffed733limitArrays {
+			if zb0048 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RefusedTerms) >= int(zb0047) {
-				z.RefusedTerms = (z.RefusedTerms)[:zb0047]
+			if cap(z.RefusedTerms) >= int(zb0048) {
+				z.RefusedTerms = (z.RefusedTerms)[:zb0048]
 			} else {
-				z.RefusedTerms = make([]TermID, zb0047)
+				z.RefusedTerms = make([]TermID, zb0048)
 			}
 			for za0024 := range z.RefusedTerms {
 				{
-					var zb0048 uint64
-					zb0048, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0049 uint64
+					zb0049, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RefusedTerms", za0024)
 						return
 					}
-					z.RefusedTerms[za0024] = TermID(zb0048)
+					z.RefusedTerms[za0024] = TermID(zb0049)
 				}
 			}
 		case "RemovedRefusedTerms":
-			var zb0049 uint32
-			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0050 uint32
+			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedRefusedTerms")
 				return
 			}
-			if zb0049 > zaffed733limitArrays {
+			if zb0050 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedRefusedTerms) >= int(zb0049) {
-				z.RemovedRefusedTerms = (z.RemovedRefusedTerms)[:zb0049]
+			if cap(z.RemovedRefusedTerms) >= int(zb0050) {
+				z.RemovedRefusedTerms = (z.RemovedRefusedTerms)[:zb0050]
 			} else {
-				z.RemovedRefusedTerms = make([]TermID, zb0049)
+				z.RemovedRefusedTerms = make([]TermID, zb0050)
 			}
 			for za0025 := range z.RemovedRefusedTerms {
 				{
-					var zb0050 uint64
-					zb0050, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0051 uint64
+					zb0051, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedRefusedTerms", za0025)
 						return
 					}
-					z.RemovedRefusedTerms[za0025] = TermID(zb0050)
+					z.RemovedRefusedTerms[za0025] = TermID(zb0051)
 				}
 			}
 		default:
@@ -2256,7 +2275,7 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delta) Msgsize() (s int) {
-	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 20 + msgp.Uint64Size + 7 + msgp.Uint64Size + 11 + msgp.Uint64Size + 15 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 10 + msgp.Uint64Size + 10 + msgp.DurationSize + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 20 + msgp.Uint64Size + 7 + msgp.Uint64Size + 11 + msgp.Uint64Size + 15 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 10 + msgp.Uint64Size + 10 + msgp.DurationSize + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Shards {
 		s += 1 + 3 + msgp.Uint16Size + 6 + z.Shards[za0001].Shard.Msgsize()
 	}
@@ -3036,32 +3055,36 @@ func (z LogSeal) Msgsize() (s int) {
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
+	if z.Planner == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
 	if z.RevokedAt == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x20000
 	}
 	if z.Handoffs == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x200000
 	}
 	if z.Terms == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x400000
 	}
 	if z.LossAcceptedAt == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask |= 0x1000000
 	}
 	if z.LossAcceptedBelow == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x1000000
+		zb0001Mask |= 0x2000000
 	}
 	if z.FormerDisks == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3080,6 +3103,11 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Controller"
 		o = append(o, 0xaa, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72)
 		o = msgp.AppendUint64(o, uint64(z.Controller))
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Planner"
+			o = append(o, 0xa7, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x72)
+			o = msgp.AppendUint64(o, uint64(z.Planner))
+		}
 		// string "Members"
 		o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -3155,7 +3183,7 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "RevokedAt"
 			o = append(o, 0xa9, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.RevokedAt))
@@ -3182,7 +3210,7 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Handoffs"
 			o = append(o, 0xa8, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
@@ -3194,7 +3222,7 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Terms"
 			o = append(o, 0xa5, 0x54, 0x65, 0x72, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
@@ -3212,12 +3240,12 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		for za0011 := range z.RefusedTerms {
 			o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0011]))
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "LossAcceptedAt"
 			o = append(o, 0xae, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.LossAcceptedAt))
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "LossAcceptedBelow"
 			o = append(o, 0xb1, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x42, 0x65, 0x6c, 0x6f, 0x77)
 			o = msgp.AppendUint32(o, uint32(z.LossAcceptedBelow))
@@ -3232,7 +3260,7 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "FormerDisks"
 			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
@@ -3310,21 +3338,31 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Controller = IncarnationID(zb0005)
 			}
+		case "Planner":
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Planner")
+					return
+				}
+				z.Planner = IncarnationID(zb0006)
+			}
 		case "Members":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Members")
 				return
 			}
-			if zb0006 > zaffed733limitArrays {
+			if zb0007 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Members) >= int(zb0006) {
-				z.Members = (z.Members)[:zb0006]
+			if cap(z.Members) >= int(zb0007) {
+				z.Members = (z.Members)[:zb0007]
 			} else {
-				z.Members = make([]Member, zb0006)
+				z.Members = make([]Member, zb0007)
 			}
 			for za0001 := range z.Members {
 				bts, err = z.Members[za0001].UnmarshalMsg(bts)
@@ -3334,20 +3372,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Shards":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shards")
 				return
 			}
-			if zb0007 > zaffed733limitArrays {
+			if zb0008 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Shards) >= int(zb0007) {
-				z.Shards = (z.Shards)[:zb0007]
+			if cap(z.Shards) >= int(zb0008) {
+				z.Shards = (z.Shards)[:zb0008]
 			} else {
-				z.Shards = make([]Shard, zb0007)
+				z.Shards = make([]Shard, zb0008)
 			}
 			for za0002 := range z.Shards {
 				bts, err = z.Shards[za0002].UnmarshalMsg(bts)
@@ -3357,20 +3395,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "StorageServers":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "StorageServers")
 				return
 			}
-			if zb0008 > zaffed733limitArrays {
+			if zb0009 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.StorageServers) >= int(zb0008) {
-				z.StorageServers = (z.StorageServers)[:zb0008]
+			if cap(z.StorageServers) >= int(zb0009) {
+				z.StorageServers = (z.StorageServers)[:zb0009]
 			} else {
-				z.StorageServers = make([]StorageServer, zb0008)
+				z.StorageServers = make([]StorageServer, zb0009)
 			}
 			for za0003 := range z.StorageServers {
 				bts, err = z.StorageServers[za0003].UnmarshalMsg(bts)
@@ -3387,13 +3425,13 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "NextVolumeID":
 			{
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "NextVolumeID")
 					return
 				}
-				z.NextVolumeID = VolumeID(zb0009)
+				z.NextVolumeID = VolumeID(zb0010)
 			}
 		case "RequestAgeLimit":
 			z.RequestAgeLimit, bts, err = msgp.ReadDurationBytes(bts)
@@ -3403,13 +3441,13 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "MinStamp":
 			{
-				var zb0010 int64
-				zb0010, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0011 int64
+				zb0011, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "MinStamp")
 					return
 				}
-				z.MinStamp = ClusterTime(zb0010)
+				z.MinStamp = ClusterTime(zb0011)
 			}
 		case "DayLength":
 			z.DayLength, bts, err = msgp.ReadDurationBytes(bts)
@@ -3424,20 +3462,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Buckets":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Buckets")
 				return
 			}
-			if zb0011 > zaffed733limitArrays {
+			if zb0012 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Buckets) >= int(zb0011) {
-				z.Buckets = (z.Buckets)[:zb0011]
+			if cap(z.Buckets) >= int(zb0012) {
+				z.Buckets = (z.Buckets)[:zb0012]
 			} else {
-				z.Buckets = make([]Bucket, zb0011)
+				z.Buckets = make([]Bucket, zb0012)
 			}
 			for za0004 := range z.Buckets {
 				bts, err = z.Buckets[za0004].UnmarshalMsg(bts)
@@ -3448,29 +3486,29 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "NextBucketID":
 			{
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "NextBucketID")
 					return
 				}
-				z.NextBucketID = BucketID(zb0012)
+				z.NextBucketID = BucketID(zb0013)
 			}
 		case "AccessKeys":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AccessKeys")
 				return
 			}
-			if zb0013 > zaffed733limitArrays {
+			if zb0014 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AccessKeys) >= int(zb0013) {
-				z.AccessKeys = (z.AccessKeys)[:zb0013]
+			if cap(z.AccessKeys) >= int(zb0014) {
+				z.AccessKeys = (z.AccessKeys)[:zb0014]
 			} else {
-				z.AccessKeys = make([]AccessKey, zb0013)
+				z.AccessKeys = make([]AccessKey, zb0014)
 			}
 			for za0005 := range z.AccessKeys {
 				bts, err = z.AccessKeys[za0005].UnmarshalMsg(bts)
@@ -3481,56 +3519,56 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "RevokedAt":
 			{
-				var zb0014 uint64
-				zb0014, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0015 uint64
+				zb0015, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RevokedAt")
 					return
 				}
-				z.RevokedAt = Version(zb0014)
+				z.RevokedAt = Version(zb0015)
 			}
 		case "SealedLogs":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SealedLogs")
 				return
 			}
-			if zb0015 > zaffed733limitArrays {
+			if zb0016 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealedLogs) >= int(zb0015) {
-				z.SealedLogs = (z.SealedLogs)[:zb0015]
+			if cap(z.SealedLogs) >= int(zb0016) {
+				z.SealedLogs = (z.SealedLogs)[:zb0016]
 			} else {
-				z.SealedLogs = make([]IncarnationID, zb0015)
+				z.SealedLogs = make([]IncarnationID, zb0016)
 			}
 			for za0006 := range z.SealedLogs {
 				{
-					var zb0016 uint64
-					zb0016, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0017 uint64
+					zb0017, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "SealedLogs", za0006)
 						return
 					}
-					z.SealedLogs[za0006] = IncarnationID(zb0016)
+					z.SealedLogs[za0006] = IncarnationID(zb0017)
 				}
 			}
 		case "DrainedNames":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DrainedNames")
 				return
 			}
-			if zb0017 > zaffed733limitArrays {
+			if zb0018 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DrainedNames) >= int(zb0017) {
-				z.DrainedNames = (z.DrainedNames)[:zb0017]
+			if cap(z.DrainedNames) >= int(zb0018) {
+				z.DrainedNames = (z.DrainedNames)[:zb0018]
 			} else {
-				z.DrainedNames = make([]string, zb0017)
+				z.DrainedNames = make([]string, zb0018)
 			}
 			for za0007 := range z.DrainedNames {
 				z.DrainedNames[za0007], bts, err = msgp.ReadStringBytes(bts)
@@ -3540,20 +3578,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Outcomes":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Outcomes")
 				return
 			}
-			if zb0018 > zaffed733limitArrays {
+			if zb0019 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Outcomes) >= int(zb0018) {
-				z.Outcomes = (z.Outcomes)[:zb0018]
+			if cap(z.Outcomes) >= int(zb0019) {
+				z.Outcomes = (z.Outcomes)[:zb0019]
 			} else {
-				z.Outcomes = make([]Outcome, zb0018)
+				z.Outcomes = make([]Outcome, zb0019)
 			}
 			for za0008 := range z.Outcomes {
 				bts, err = z.Outcomes[za0008].UnmarshalMsg(bts)
@@ -3563,20 +3601,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Handoffs":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Handoffs")
 				return
 			}
-			if zb0019 > zaffed733limitArrays {
+			if zb0020 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Handoffs) >= int(zb0019) {
-				z.Handoffs = (z.Handoffs)[:zb0019]
+			if cap(z.Handoffs) >= int(zb0020) {
+				z.Handoffs = (z.Handoffs)[:zb0020]
 			} else {
-				z.Handoffs = make([]Handoff, zb0019)
+				z.Handoffs = make([]Handoff, zb0020)
 			}
 			for za0009 := range z.Handoffs {
 				bts, err = z.Handoffs[za0009].UnmarshalMsg(bts)
@@ -3586,20 +3624,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Terms":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Terms")
 				return
 			}
-			if zb0020 > zaffed733limitArrays {
+			if zb0021 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Terms) >= int(zb0020) {
-				z.Terms = (z.Terms)[:zb0020]
+			if cap(z.Terms) >= int(zb0021) {
+				z.Terms = (z.Terms)[:zb0021]
 			} else {
-				z.Terms = make([]Term, zb0020)
+				z.Terms = make([]Term, zb0021)
 			}
 			for za0010 := range z.Terms {
 				bts, err = z.Terms[za0010].UnmarshalMsg(bts)
@@ -3609,67 +3647,67 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RefusedTerms":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RefusedTerms")
 				return
 			}
-			if zb0021 > zaffed733limitArrays {
+			if zb0022 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RefusedTerms) >= int(zb0021) {
-				z.RefusedTerms = (z.RefusedTerms)[:zb0021]
+			if cap(z.RefusedTerms) >= int(zb0022) {
+				z.RefusedTerms = (z.RefusedTerms)[:zb0022]
 			} else {
-				z.RefusedTerms = make([]TermID, zb0021)
+				z.RefusedTerms = make([]TermID, zb0022)
 			}
 			for za0011 := range z.RefusedTerms {
 				{
-					var zb0022 uint64
-					zb0022, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0023 uint64
+					zb0023, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RefusedTerms", za0011)
 						return
 					}
-					z.RefusedTerms[za0011] = TermID(zb0022)
+					z.RefusedTerms[za0011] = TermID(zb0023)
 				}
 			}
 		case "LossAcceptedAt":
 			{
-				var zb0023 uint64
-				zb0023, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0024 uint64
+				zb0024, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LossAcceptedAt")
 					return
 				}
-				z.LossAcceptedAt = Version(zb0023)
+				z.LossAcceptedAt = Version(zb0024)
 			}
 		case "LossAcceptedBelow":
 			{
-				var zb0024 uint32
-				zb0024, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LossAcceptedBelow")
 					return
 				}
-				z.LossAcceptedBelow = VolumeID(zb0024)
+				z.LossAcceptedBelow = VolumeID(zb0025)
 			}
 		case "LogSeals":
-			var zb0025 uint32
-			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LogSeals")
 				return
 			}
-			if zb0025 > zaffed733limitArrays {
+			if zb0026 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.LogSeals) >= int(zb0025) {
-				z.LogSeals = (z.LogSeals)[:zb0025]
+			if cap(z.LogSeals) >= int(zb0026) {
+				z.LogSeals = (z.LogSeals)[:zb0026]
 			} else {
-				z.LogSeals = make([]LogSeal, zb0025)
+				z.LogSeals = make([]LogSeal, zb0026)
 			}
 			for za0012 := range z.LogSeals {
 				bts, err = z.LogSeals[za0012].UnmarshalMsg(bts)
@@ -3679,20 +3717,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "FormerDisks":
-			var zb0026 uint32
-			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0027 uint32
+			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "FormerDisks")
 				return
 			}
-			if zb0026 > zaffed733limitArrays {
+			if zb0027 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.FormerDisks) >= int(zb0026) {
-				z.FormerDisks = (z.FormerDisks)[:zb0026]
+			if cap(z.FormerDisks) >= int(zb0027) {
+				z.FormerDisks = (z.FormerDisks)[:zb0027]
 			} else {
-				z.FormerDisks = make([]FormerDisk, zb0026)
+				z.FormerDisks = make([]FormerDisk, zb0027)
 			}
 			for za0013 := range z.FormerDisks {
 				bts, err = z.FormerDisks[za0013].UnmarshalMsg(bts)
@@ -3715,7 +3753,7 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Map) Msgsize() (s int) {
-	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
@@ -3766,24 +3804,28 @@ func (z *Map) Msgsize() (s int) {
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
-	if z.Slow == false {
+	if z.Dedicated == false {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x4
 	}
-	if z.SlowCount == 0 {
+	if z.Slow == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.SlowChangedAt == 0 {
+	if z.SlowCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.PrecedesLoss == false {
+	if z.SlowChangedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.PrecedesLoss == false {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3800,6 +3842,11 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Incarnation"
 		o = append(o, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 		o = msgp.AppendUint64(o, uint64(z.Incarnation))
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Dedicated"
+			o = append(o, 0xa9, 0x44, 0x65, 0x64, 0x69, 0x63, 0x61, 0x74, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Dedicated)
+		}
 		// string "Draining"
 		o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
 		o = msgp.AppendBool(o, z.Draining)
@@ -3809,22 +3856,22 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Isolated"
 		o = append(o, 0xa8, 0x49, 0x73, 0x6f, 0x6c, 0x61, 0x74, 0x65, 0x64)
 		o = msgp.AppendBool(o, z.Isolated)
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Slow"
 			o = append(o, 0xa4, 0x53, 0x6c, 0x6f, 0x77)
 			o = msgp.AppendBool(o, z.Slow)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "SlowCount"
 			o = append(o, 0xa9, 0x53, 0x6c, 0x6f, 0x77, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			o = msgp.AppendUint8(o, z.SlowCount)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "SlowChangedAt"
 			o = append(o, 0xad, 0x53, 0x6c, 0x6f, 0x77, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendInt64(o, int64(z.SlowChangedAt))
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "PrecedesLoss"
 			o = append(o, 0xac, 0x50, 0x72, 0x65, 0x63, 0x65, 0x64, 0x65, 0x73, 0x4c, 0x6f, 0x73, 0x73)
 			o = msgp.AppendBool(o, z.PrecedesLoss)
@@ -3870,6 +3917,12 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 				z.Incarnation = IncarnationID(zb0002)
+			}
+		case "Dedicated":
+			z.Dedicated, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dedicated")
+				return
 			}
 		case "Draining":
 			z.Draining, bts, err = msgp.ReadBoolBytes(bts)
@@ -3931,7 +3984,7 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Member) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 12 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 10 + msgp.Uint8Size + 14 + msgp.Int64Size + 13 + msgp.BoolSize
+	s = 1 + 5 + z.Node.Msgsize() + 12 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 10 + msgp.Uint8Size + 14 + msgp.Int64Size + 13 + msgp.BoolSize
 	return
 }
 

@@ -27,6 +27,15 @@ func (d *Draft) SetIsolated(incarnation IncarnationID, isolated bool) {
 	}
 }
 
+// SetDedicated sets Member.Dedicated.
+func (d *Draft) SetDedicated(incarnation IncarnationID, dedicated bool) {
+	if member := d.FindMember(incarnation); member != nil {
+		changed := *member
+		changed.Dedicated = dedicated
+		d.putMember(changed)
+	}
+}
+
 // SetSlow records a change of Member.Slow at the draft's cluster time, with the new Member.SlowCount.
 func (d *Draft) SetSlow(incarnation IncarnationID, slow bool, slowCount uint8) {
 	if member := d.FindMember(incarnation); member != nil {
@@ -58,6 +67,9 @@ func (d *Draft) SealMember(incarnation IncarnationID, end uint64, checkpoints []
 	}
 	precedesLoss := d.precedesLoss(incarnation)
 	removeSorted(&d.Members, d.base.Members, incarnation, getMemberKey)
+	if d.Planner == incarnation {
+		d.Planner = 0
+	}
 	putSorted(&d.SealedLogs, d.base.SealedLogs, incarnation, getIdentityKey)
 	putSorted(&d.LogSeals, d.base.LogSeals, LogSeal{incarnation, d.Version}, getLogSealKey)
 	for index, shard := range d.Shards {
