@@ -41,6 +41,7 @@ and not restarted: run its "command" from cluster.json to restart it.`,
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", defaultDirectory, "directory of the cluster")
 	flags.StringVar(&options.Backend, "backend", "", `metadata backend: ordered or widecolumn (default "ordered")`)
+	hasTLS := flags.Bool("tls", false, "use mutual TLS between nodes, as a cluster on several machines does")
 	numbers := []struct {
 		name, usage                    string
 		value                          *int
@@ -63,6 +64,9 @@ and not restarted: run its "command" from cluster.json to restart it.`,
 		}
 		if flags.Changed("backend") && options.Backend != config.BackendOrdered && options.Backend != config.BackendWideColumn {
 			return fmt.Errorf("--backend %q is invalid; use %s or %s", options.Backend, config.BackendOrdered, config.BackendWideColumn)
+		}
+		if flags.Changed("tls") {
+			options.HasTLS = hasTLS
 		}
 		return runLocalCluster(command.Context(), options, command.OutOrStdout(), command.ErrOrStderr())
 	}

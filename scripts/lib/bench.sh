@@ -82,8 +82,8 @@ get_figure() { jq -r --arg figure "$2" '.summary[$figure] // empty' "$results_di
 
 # sum_metric ROLE NAME prints the sum of a metric over the processes of a role, or nothing if none has it.
 sum_metric() {
-  jq -r --arg role "$1" '.processes[] | select(.role == $role) | "http://\(.monitoring_address)/metrics"' "$cluster_file" |
-    xargs curl --silent --fail | awk -v name="$2" '$1 == name { sum += $2 } END { print sum }'
+  jq -r --arg role "$1" '.processes[] | select(.role == $role and .monitoring_address) | "http://\(.monitoring_address)/metrics"' "$cluster_file" |
+    xargs --no-run-if-empty curl --silent --fail | awk -v name="$2" '$1 == name { sum += $2 } END { print sum }'
 }
 
 # calculate EXPRESSION prints the value of a jq expression, rounded to three decimals.

@@ -36,6 +36,8 @@ type Options struct {
 	Gateways, MetadataServers, StorageServers, BackendServers int
 	// BasePort is the first gateway's S3 port. The other gateways' follow, and then two ports for each node.
 	BasePort int
+	// HasTLS, if set, turns mutual TLS between the nodes on or off.
+	HasTLS *bool
 	// Configure, if set, edits the configuration before it is saved.
 	Configure func(*config.Config)
 	// WrapCommand, if set, rewrites a node's command. A wrapper must exec the node, as `ip netns exec` does.

@@ -53,6 +53,13 @@ func prepareConfig(path string, options Options) (*config.Config, error) {
 			settings.Nodes[index].DiskQuota, settings.Nodes[index].Zone = previous.DiskQuota, previous.Zone
 		}
 	}
+	if options.HasTLS != nil {
+		if settings.TLS.Enabled = *options.HasTLS; settings.TLS.Enabled && settings.TLS.Authority == "" {
+			if err := settings.EnableTLS(); err != nil {
+				return nil, err
+			}
+		}
+	}
 	if options.Configure != nil {
 		options.Configure(settings)
 	}

@@ -32,18 +32,39 @@ type Sizes struct {
 	// Fixed gives every body MeanBytes. Otherwise sizes are lognormal: the
 	// median is 0.49, the 99th percentile 7.9 and the maximum 87 times the mean.
 	Fixed bool `json:"fixed"`
+	// IsBuildCache selects buildCacheQuantiles, and overrides the other fields.
+	IsBuildCache bool `json:"is_build_cache,omitempty"`
+}
+
+// buildCacheQuantiles holds the share of the bodies with at most 10, 100, 1,000 and so on bytes. They are from the histogram
+// of 101,472 stored blobs in BuildBuddy's load tool, tools/cacheload. The 0.1% beyond the last quantile get its size.
+var buildCacheQuantiles = [...]float64{0, 0.33, 0.66, 0.86, 0.962, 0.994, 0.999}
+
+// getBuildCacheSize interpolates logarithmically between buildCacheQuantiles.
+func getBuildCacheSize(quantile float64) float64 {
+	upper, _ := slices.BinarySearch(buildCacheQuantiles[:], quantile)
+	if upper == len(buildCacheQuantiles) {
+		return math.Pow10(upper)
+	}
+	lowerShare, upperShare := buildCacheQuantiles[upper-1], buildCacheQuantiles[upper]
+	return math.Pow(10, float64(upper)+(quantile-lowerShare)/(upperShare-lowerShare))
 }
 
 // sizeTable holds equally likely sizes.
 type sizeTable []int
 
 func newSizeTable(sizes Sizes) sizeTable {
-	if sizes.Fixed {
+	if sizes.Fixed && !sizes.IsBuildCache {
 		return sizeTable{sizes.MeanBytes}
 	}
 	table := make(sizeTable, sizeQuantileCount)
 	for index := range table {
-		deviation := math.Sqrt2 * math.Erfinv(2*(float64(index)+0.5)/sizeQuantileCount-1)
+		quantile := (float64(index) + 0.5) / sizeQuantileCount
+		if sizes.IsBuildCache {
+			table[index] = int(math.Round(getBuildCacheSize(quantile)))
+			continue
+		}
+		deviation := math.Sqrt2 * math.Erfinv(2*quantile-1)
 		table[index] = int(math.Round(float64(sizes.MeanBytes) * math.Exp(lognormalSigma*deviation-lognormalSigma*lognormalSigma/2)))
 	}
 	return table
