@@ -78,3 +78,27 @@ func TestVolumesUnderTwoMountPointsReturnWithEitherDirectory(t *testing.T) {
 		c.requireCopiesOutside("", c.written)
 	})
 }
+
+// The first server may register its empty directory before any poll of the second has failed (bug 770).
+func TestEitherDiskSufficesIfBothWentMissingBeforeARestart(t *testing.T) {
+	t.Parallel()
+	for _, isSilent := range []bool{false, true} {
+		runCluster(t, shape{metadataCount: 1, storageCount: 3, gatewayCount: 1}, func(c *cluster) {
+			c.writeObjects(50)
+			heal := func() {}
+			if isSilent {
+				heal = c.cutLinks("storage-1", c.listAddresses("")...)
+			}
+			c.storage["storage-1"].Crash()
+			disk := c.swapDevice("storage-0", nil)
+			c.Sleep(c.options.RepairDelay - time.Second)
+			heal()
+			c.swapDevice("storage-1", nil)
+			c.swapDevice("storage-0", disk)
+			c.Sleep(2 * time.Second)
+			c.waitUntilRepaired(4 * c.options.RepairDelay)
+			require.NotZero(t, c.getMap().FindStorageServer("storage-1").ReplacedDiskID)
+			c.requireCopiesOutside("", c.written)
+		})
+	}
+}

@@ -144,11 +144,14 @@ func (s *Planner) startPolls(current *clustermap.Map) {
 		if state == nil {
 			state = &serverState{downtime: loadDowntime(&server, current.ClusterTime, now)}
 		} else if state.BootID != server.BootID {
-			state = &serverState{downtime: state.downtime}
+			state = &serverState{downtime: state.downtime, diskChangedAt: state.diskChangedAt, StorageServer: state.StorageServer}
+			if state.DiskID != server.DiskID {
+				state.diskChangedAt = current.Version
+			}
 		}
 		state.StorageServer, s.servers[server.Name] = server, state
 		// The first polls of a term are all due at once, and each needs a handshake on the event loop.
-		if state.polling || now < state.nextPollAt || state.nextPollAt == 0 && firstPollCount >= controllerrpc.MaxFanOut {
+		if state.polling || now < state.nextPollAt || state.nextPollAt == 0 && firstPollCount >= controllerrpc.MaxFanOut || s.awaitsOtherPolls(state) {
 			continue
 		}
 		firstPollCount += countIf(state.nextPollAt == 0)
@@ -157,6 +160,21 @@ func (s *Planner) startPolls(current *clustermap.Map) {
 		state.polling, state.nextPollAt = true, now+interval-(now+interval-phase)%interval
 		s.sendPoll(current, state)
 	}
+}
+
+// awaitsOtherPolls reports whether state has a new disk, and another server may count as healthy on the evidence of an earlier poll.
+// That server may have lost its mount together with this one, and this server's original disk could not restore a new volume on both (R23).
+// A server gets no volume before its first poll. It requires s.stateMutex.
+func (s *Planner) awaitsOtherPolls(state *serverState) bool {
+	if state.diskChangedAt == 0 || state.wasPolled() {
+		return false
+	}
+	for _, other := range s.servers {
+		if other.wasPolled() && !other.isDown() && other.answeredPollVersion < state.diskChangedAt {
+			return true
+		}
+	}
+	return false
 }
 
 // sendPoll asks through a relay if the link to this one is cut. So a cut
@@ -171,7 +189,9 @@ func (s *Planner) sendPoll(current *clustermap.Map, state *serverState) {
 			return
 		}
 		state.directCallFailed = err != nil || !s.endpoint.GetHealth(peer).IsResponsive()
-		s.recordPoll(state, status, err)
+		if s.recordPoll(state, status, err); state.failedPollCount == 0 && err == nil {
+			state.answeredPollVersion = current.Version
+		}
 	})
 }
 

@@ -24,10 +24,16 @@ type serverState struct {
 	directCallFailed bool
 	polling          bool
 	nextPollAt       time.Duration
+	// answeredPollVersion is the map version at which the latest successful poll was sent.
+	answeredPollVersion clustermap.Version
+	// diskChangedAt is the map version in which this controller first saw DiskID replace another, or 0.
+	diskChangedAt clustermap.Version
 	// heardAt is the time of the latest heartbeat, which may have been relayed.
 	heardAt       time.Duration
 	lastHeartbeat diskReport
 }
+
+func (s *serverState) wasPolled() bool { return s.polling || s.status != nil || s.failedPollCount > 0 }
 
 func (s *serverState) isDown() bool { return s.failedPollCount >= downPollCount }
 
