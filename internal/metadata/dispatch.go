@@ -27,7 +27,13 @@ var expectedErrors = []error{errNotServing, commitlog.ErrFenced, errPatchBaseCha
 type inboundCall struct {
 	owner   *owner
 	request *metadatarpc.Request
+	// Either respond or batch receives the reply.
 	respond func(*metadatarpc.Reply, error)
+	batch   *inboundBatch
+	// batchIndex is the call's index in batch.
+	batchIndex int
+	// waiter is the method value of finish, which a reused call keeps.
+	waiter commitlog.Waiter
 	// keyHash selects the shard, except for a page read.
 	keyHash  uint64
 	reserved reservation
@@ -44,19 +50,43 @@ type inboundCall struct {
 
 // handleRequest runs on an event loop, and never blocks.
 func (s *Server) handleRequest(request *metadatarpc.Request, respond func(*metadatarpc.Reply, error)) {
-	current := s.owner.Load()
-	if current == nil {
+	s.startCall(&inboundCall{request: request, respond: respond})
+}
+
+// startCall dispatches call, whose request is set, unless that is meant for another incarnation.
+func (s *Server) startCall(call *inboundCall) {
+	request := call.request
+	switch call.owner = s.owner.Load(); {
+	case call.owner == nil:
 		s.Watcher.RequestRefresh()
-		respond(newStatusReply(metadatarpc.StatusRetry), nil)
-		return
+		call.reply.Status = metadatarpc.StatusRetry
+		call.sendReply()
+	case request.Owner != 0 && request.Owner != call.owner.incarnation:
+		call.reply.Status, call.reply.MapVersion = metadatarpc.StatusRetry, s.Watcher.GetMap().Version
+		call.sendReply()
+	default:
+		call.keyHash = clustermap.HashKey(request.Bucket, request.Key)
+		call.dispatch()
 	}
-	if request.Owner != 0 && request.Owner != current.incarnation {
-		reply := newStatusReply(metadatarpc.StatusRetry)
-		reply.MapVersion = s.Watcher.GetMap().Version
-		respond(reply, nil)
-		return
+}
+
+func (c *inboundCall) sendReply() {
+	if c.batch != nil {
+		c.batch.recordReply(c)
+	} else {
+		c.respond(&c.reply, nil)
 	}
-	(&inboundCall{owner: current, request: request, respond: respond, keyHash: clustermap.HashKey(request.Bucket, request.Key)}).dispatch()
+}
+
+// getWaiter implements submission. From now on, the call waits only for the log.
+func (c *inboundCall) getWaiter() commitlog.Waiter {
+	if c.batch != nil && c.reserved.byteCount > 0 {
+		c.batch.setBlocked(c, false)
+	}
+	if c.waiter == nil {
+		c.waiter = c.finish
+	}
+	return c.waiter
 }
 
 func (c *inboundCall) dispatch() {
@@ -92,7 +122,9 @@ func (c *inboundCall) startWaiting(start func(func()), task func()) {
 	start(task)
 }
 
-func (c *inboundCall) hasExpired() bool { return c.request.HasExpired(c.owner.Endpoint.Runtime.Now()) }
+func (c *inboundCall) hasExpired() bool {
+	return c.request.HasExpired(c.owner.Endpoint.Runtime.Now()) || c.batch != nil && c.batch.hasExpired(c)
+}
 
 // dropIfExpired finishes a call for which its sender no longer waits. Every wait ends with this check.
 func (c *inboundCall) dropIfExpired() bool {
@@ -190,7 +222,7 @@ func (c *inboundCall) confirmLookup(target *shard, current *clustermap.Map, valu
 		c.confirmWithWriter(target)
 		return
 	}
-	target.confirmRead(c.keyHash, c.finish)
+	target.confirmRead(c.keyHash, c.getWaiter())
 }
 
 // confirmWithWriter adds the access key ID that wrote c.reply.Object.
@@ -204,7 +236,7 @@ func (c *inboundCall) confirmWithWriter(target *shard) {
 	var isCached bool
 	number := version.WriterNumber
 	if c.reply.Writer, isCached = target.findCachedWriter(number); isCached {
-		target.confirmRead(c.keyHash, c.finish)
+		target.confirmRead(c.keyHash, c.getWaiter())
 		return
 	}
 	c.runBlocking(func() {
@@ -212,7 +244,7 @@ func (c *inboundCall) confirmWithWriter(target *shard) {
 			c.finish(err)
 			return
 		}
-		target.confirmRead(c.keyHash, c.finish)
+		target.confirmRead(c.keyHash, c.getWaiter())
 	})
 }
 
@@ -231,20 +263,23 @@ func (c *inboundCall) finish(err error) {
 	}
 	status := c.reply.Status
 	dependsOnMap := errors.Is(err, errNotServing) || status == metadatarpc.StatusBucketUnavailable || status == metadatarpc.StatusVolumeRejected
-	if dependsOnMap && !c.waitedForMap && c.mapVersion < c.request.MapVersion {
+	needsMap := dependsOnMap && !c.waitedForMap && c.mapVersion < c.request.MapVersion
+	switch {
+	case c.batch != nil && (needsMap || errors.Is(err, errNotServing)):
+		c.reply = metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: metadatarpc.StatusDeferred}}
+	case needsMap:
 		c.waitedForMap = true
 		c.runBlocking(func() {
 			c.owner.Watcher.WaitForVersion(c.request.MapVersion, mapWaitTimeout)
 			c.dispatchAgain()
 		})
 		return
-	}
-	if errors.Is(err, errNotServing) && c.parkDuringHandoff() {
+	case errors.Is(err, errNotServing) && c.parkDuringHandoff():
 		return
 	}
 	c.owner.queues.releaseMemory(c.reserved)
 	c.reply.MapVersion = c.mapVersion
-	c.respond(&c.reply, nil)
+	c.sendReply()
 }
 
 // recordRequestError counts or logs err, and returns the status of the undecided request.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/commitlog"
 	"tenure/internal/metadata/index"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
@@ -155,6 +156,8 @@ func (e *entryChange) finish(err error) {
 	e.err = err
 	e.done.Notify()
 }
+
+func (e *entryChange) getWaiter() commitlog.Waiter { return e.finish }
 
 func (*entryChange) reserveMemory() bool { return true }
 

@@ -8,6 +8,7 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/commitlog"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/object/checksum"
@@ -398,3 +399,5 @@ func (g *patchGroup) replayDuplicate(member, original *patchMember) {
 	}
 	g.replayOutcome(member, storedOutcome{Fingerprint: original.Object.Creator.Fingerprint, Outcome: original.outcome})
 }
+
+func (g *patchGroup) getWaiter() commitlog.Waiter { return g.finish }

@@ -78,6 +78,8 @@ func (c *inboundCall) reserveMemory() bool {
 	if !c.owner.queues.reserveMemory(requested) {
 		return false
 	}
-	c.reserved = requested
+	if c.reserved = requested; c.batch != nil {
+		c.batch.setBlocked(c, true)
+	}
 	return true
 }

@@ -115,6 +115,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 	server.logReader = commitlog.NewSharedReader(endpoint, dependencies.Backend)
 	server.chooseIncarnation()
 	metadatarpc.Execute.HandleInline(endpoint, server.handleRequest)
+	metadatarpc.ExecuteBatch.HandleEncoded(endpoint, server.handleBatch)
 	metadatarpc.GetStatistics.Handle(endpoint, func(*rpc.Empty) (*metadatarpc.Statistics, error) {
 		statistics := server.GetStatistics()
 		return &statistics, nil

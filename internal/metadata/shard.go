@@ -35,6 +35,8 @@ type submission interface {
 	decide(*transaction) error
 	// finish runs once. Without an error, the outcome is confirmed under R4 and R5.
 	finish(error)
+	// getWaiter returns finish, for the log.
+	getWaiter() commitlog.Waiter
 	// reserveMemory reports whether the submission may wait in its key's queue.
 	reserveMemory() bool
 }

@@ -55,7 +55,7 @@ func (s *shard) tryDecision(keyHash uint64, request submission, values *prefetch
 		s.pipelines.recordDecision(t.decidedPosition)
 		return verdict{needsConfirmation: true, sequence: *s.getSequenceSlot(keyHash)}
 	}
-	sequence, err := s.owner.log.Append(s.id, t.record, request.finish)
+	sequence, err := s.owner.log.Append(s.id, t.record, request.getWaiter())
 	if err != nil {
 		return verdict{err: err}
 	}
@@ -71,7 +71,7 @@ func (s *shard) executeVerdict(request submission, result verdict) {
 	if result.err != nil {
 		request.finish(result.err)
 	} else if result.needsConfirmation {
-		s.owner.log.Confirm(result.sequence, request.finish)
+		s.owner.log.Confirm(result.sequence, request.getWaiter())
 	}
 }
 

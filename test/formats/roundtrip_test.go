@@ -58,7 +58,7 @@ var lengthLimits = map[string]int{
 func listMessages() []codec {
 	return []codec{
 		&object.Object{}, &object.Upload{}, &object.Part{}, &object.WriteResult{},
-		&metadatarpc.Request{}, &metadatarpc.Reply{}, &metadatarpc.Entry{}, &metadatarpc.Statistics{},
+		&metadatarpc.Batch{}, &metadatarpc.BatchReply{}, &metadatarpc.Request{}, &metadatarpc.Reply{}, &metadatarpc.Entry{}, &metadatarpc.Statistics{},
 		&clustermap.Map{}, &clustermap.Delta{}, &clustermap.OwnerReport{},
 		&controllerrpc.Request{}, &controllerrpc.Reply{}, &controllerrpc.Status{}, &controllerrpc.Announcement{},
 		&storagerpc.AppendRequest{}, &storagerpc.ReadRequest{}, &storagerpc.Status{}, &storagerpc.SealRequest{}, &storagerpc.SealReply{}, &storagerpc.CopyRequest{},

@@ -11,13 +11,38 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Request Reply Write WriteDetails VersionID Outcome Lookup List PartList Scan Entry Page HotBody PipelinePosition
+//msgp:vartuple Batch BatchReply Request Reply Write WriteDetails VersionID Outcome Lookup List PartList Scan Entry Page HotBody PipelinePosition
 //msgp:replace clustermap.Version with:uint64
 //msgp:replace clustermap.ClusterTime with:int64
 //msgp:replace clustermap.ShardID with:uint16
 //msgp:replace clustermap.BucketID with:uint32
 //msgp:replace clustermap.IncarnationID with:uint64
 //msgp:limit arrays:65536
+
+// MaxBatchCount limits Batch.Requests, and so the time for which one message occupies an event loop.
+const MaxBatchCount = 1024
+
+// Batch holds requests for any shards of one owner, which executes them in order. Each must satisfy Request.IsBatchable.
+// The reply waits for all of them, so lookups are answered sooner in a Batch without writes.
+type Batch struct {
+	// MapVersion and Owner replace those of each request.
+	MapVersion clustermap.Version
+	Owner      clustermap.IncarnationID
+	Requests   []*Request `msg:",limit=1024"`
+}
+
+// BatchReply has an element for each of Batch.Requests. Decoding overwrites the Reply values that Replies already points to.
+type BatchReply struct {
+	Replies []*Reply `msg:",limit=1024"`
+}
+
+// IsBatchable reports whether r is a lookup, or a write whose decision is brief.
+func (r *Request) IsBatchable() bool {
+	if r.Write == nil {
+		return r.Lookup != nil
+	}
+	return len(r.QueryBuckets) == 0 && r.Write.Operation != OperationPatch && r.Write.Operation != OperationCompleteUpload
+}
 
 // Request is one operation at an owner. Exactly one of its pointers is set.
 type Request struct {

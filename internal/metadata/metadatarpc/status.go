@@ -11,6 +11,7 @@ import (
 // The methods of a metadata server.
 var (
 	Execute       = rpc.NewMethod[Request, Reply]("metadata.execute", rpc.LaneBatched)
+	ExecuteBatch  = rpc.NewMethod[Batch, BatchReply]("metadata.execute_batch", rpc.LaneBatched)
 	GetStatistics = rpc.NewMethod[rpc.Empty, Statistics]("metadata.get_statistics", rpc.LaneInteractive)
 )
 
@@ -68,6 +69,8 @@ const (
 	StatusNeedsSeparateQueries
 	// StatusOutOfTurn means that the owner has not decided the write that precedes this one in its pipeline (R34).
 	StatusOutOfTurn
+	// StatusDeferred means that the request would delay the reply to its Batch. It may still be decided. The sender repeats it at once with Execute.
+	StatusDeferred
 )
 
 var refusalErrors = [...]error{

@@ -120,6 +120,11 @@ func (m Method[Request, Reply]) HandleInline(endpoint Endpoint, handler func(req
 	})
 }
 
+// HandleEncoded registers a handler that decodes the request itself, so that it can reuse its storage.
+func (m Method[Request, Reply]) HandleEncoded(endpoint Endpoint, handler Handler) {
+	endpoint.Transport.Handle(m.id, handler)
+}
+
 // Handle registers a handler that runs in its own goroutine and may block. A
 // reply's attachment is released after it is sent.
 func (m Method[Request, Reply]) Handle(endpoint Endpoint, handler func(request *Request) (*Reply, error)) {
