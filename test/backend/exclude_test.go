@@ -40,7 +40,7 @@ func TestEachServerOfALostHostCanBeExcludedInTurn(t *testing.T) {
 		return first != nil && second != nil && len(first.FailingPeers) == 2 && len(second.FailingPeers) == 2
 	})
 	var output string
-	f.waitUntil("the first exclusion succeeds", func() bool {
+	f.WaitUntil("the first exclusion succeeds", func() bool {
 		var err error
 		output, err = f.RunCommand("exclude", "backend-3", "--wait", "20s")
 		return err == nil
@@ -99,11 +99,11 @@ func TestDrainedServerWithAStaleLayoutPreventsNoExclusion(t *testing.T) {
 		stale, first, second := status.FindNode("backend-3").Backend, status.FindNode("backend-4").Backend, status.FindNode("backend-5").Backend
 		return stale != nil && first != nil && second != nil && slices.Contains(stale.FailingPeers, "backend-1") && len(first.FailingPeers) == 1 && len(second.FailingPeers) == 1
 	})
-	f.waitUntil("the exclusion succeeds", func() bool {
+	f.WaitUntil("the exclusion succeeds", func() bool {
 		_, err := f.RunCommand("exclude", "backend-2", "--wait", "20s")
 		return err == nil
 	})
-	f.waitUntil("a create succeeds", func() bool { return f.createObject(formatKey(0)) == http.StatusPreconditionFailed })
+	f.WaitUntil("a create succeeds", func() bool { return f.createObject(formatKey(0)) == http.StatusPreconditionFailed })
 	f.requireObjects(0)
 }
 
@@ -118,7 +118,7 @@ func TestRefusedExclusionAppliesOnNoPeer(t *testing.T) {
 	f.StartAll()
 	f.crashAllAtOnce()
 	require.NoError(t, errors.Join(os.RemoveAll(second.DataDirectory), os.Rename(snapshot, second.DataDirectory), first.Start(), second.Start()))
-	f.waitUntil("backend-2 refuses the exclusion", func() bool {
+	f.WaitUntil("backend-2 refuses the exclusion", func() bool {
 		output, err := f.RunCommand("exclude", "backend-3", "--wait", "0")
 		return strings.Contains(fmt.Sprint(output, err), "the disk of backend-2 is older")
 	})

@@ -98,11 +98,11 @@ func TestReplacedProcessExitsAndDoesNotStartAgain(t *testing.T) {
 
 	old.Resume()
 	for range 2 {
-		f.waitUntil("the old process has exited", func() bool { return !old.IsRunning() })
+		f.WaitUntil("the old process has exited", func() bool { return !old.IsRunning() })
 		require.Contains(t, <-exits, "backend-1 has run at "+node.Address)
 		require.NoError(t, old.Start())
 	}
-	f.waitUntil("the old process has exited", func() bool { return !old.IsRunning() })
+	f.WaitUntil("the old process has exited", func() bool { return !old.IsRunning() })
 
 	// Every quorum now needs the replacement, whose address the other nodes have learned from the backend.
 	f.FindProcess("backend-2").Kill()
@@ -140,7 +140,7 @@ func TestLowSpaceRefusesCreatesAndKeepsReadsDeletesAndTakeovers(t *testing.T) {
 		return response.Status
 	}
 	createNext := func() int { return sendOnce(http.MethodPut) }
-	f.waitUntil("ten creates in a row are refused", func() bool {
+	f.WaitUntil("ten creates in a row are refused", func() bool {
 		return !slices.ContainsFunc(make([]int, 10), func(int) bool { return createNext() != http.StatusInsufficientStorage })
 	})
 
@@ -160,11 +160,11 @@ func TestLowSpaceRefusesCreatesAndKeepsReadsDeletesAndTakeovers(t *testing.T) {
 		require.NoError(t, os.Truncate(getFillerPath(process), fillerBytes+availableBytes-36<<20))
 	}
 	f.waitForProblem("writes fail, deletes too")
-	f.waitUntil("a delete is refused", func() bool { return sendOnce(http.MethodDelete) == http.StatusInsufficientStorage })
+	f.WaitUntil("a delete is refused", func() bool { return sendOnce(http.MethodDelete) == http.StatusInsufficientStorage })
 	f.requireObjects(objectCount / 2)
 
 	for _, process := range servers {
 		require.NoError(t, os.Remove(getFillerPath(process)))
 	}
-	f.waitUntil("creates succeed again", func() bool { return createNext() == http.StatusOK })
+	f.WaitUntil("creates succeed again", func() bool { return createNext() == http.StatusOK })
 }

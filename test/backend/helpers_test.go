@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,14 +66,9 @@ func (f *fixture) runCommand(arguments ...string) {
 	require.NoError(f.t, err, output)
 }
 
-func (f *fixture) waitUntil(description string, predicate func() bool) {
-	f.t.Helper()
-	require.Eventually(f.t, predicate, clustertest.ReadyTimeout, 20*time.Millisecond, description)
-}
-
 func (f *fixture) waitForStatus(description string, predicate func(*admin.Status) bool) {
 	f.t.Helper()
-	f.waitUntil(description, func() bool { return predicate(f.GetAdminClient().ReadStatus()) })
+	f.WaitUntil(description, func() bool { return predicate(f.GetAdminClient().ReadStatus()) })
 }
 
 func (f *fixture) waitForProblem(text string) {

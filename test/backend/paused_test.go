@@ -35,6 +35,6 @@ func TestPausedMetadataServerFindsAReplacedBackend(t *testing.T) {
 	}
 	f.FindProcess("metadata-2").Resume()
 	f.FindProcess("metadata-1").Kill()
-	f.waitUntil("metadata-2 serves", func() bool { return f.createObject(formatKey(0)) == http.StatusPreconditionFailed })
+	f.WaitUntil("metadata-2 serves", func() bool { return f.createObject(formatKey(0)) == http.StatusPreconditionFailed })
 	f.requireObjects(0)
 }

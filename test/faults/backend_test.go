@@ -33,7 +33,7 @@ func runRestartBesideDeadPeer(f *fixture, victim *process) {
 	members := slices.Concat(f.listReplicaSets(victim)...)
 	peers := slices.DeleteFunc(f.GetProcesses(config.RoleBackend), func(p *process) bool { return p == victim || !slices.Contains(members, p) })
 	f.killProcess(victim)
-	f.waitUntil("every peer has excluded "+victim.Name, func() bool {
+	f.WaitUntil("every peer has excluded "+victim.Name, func() bool {
 		return !slices.ContainsFunc(f.GetAdminClient().ReadStatus().Nodes, func(node admin.NodeStatus) bool {
 			return slices.Contains(peers, f.FindProcess(node.Name)) && (node.Backend == nil || !slices.Contains(node.Backend.ExcludedPeers, victim.Name))
 		})

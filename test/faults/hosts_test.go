@@ -154,7 +154,7 @@ func runPowerLossWithoutReturn(f *fixture, processes []*process) {
 	lostServers := slices.DeleteFunc(slices.Clone(processes), func(p *process) bool { return p.Role != config.RoleBackend })
 	for _, lost := range lostServers {
 		// The command is refused until the other backend servers answer.
-		f.waitUntil("tenure exclude succeeds", func() bool {
+		f.WaitUntil("tenure exclude succeeds", func() bool {
 			_, err := f.RunCommand("exclude", lost.Name)
 			return err == nil
 		})

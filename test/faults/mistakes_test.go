@@ -66,15 +66,9 @@ func moveNode(node *config.Node, dataDirectory string) {
 	node.MonitoringAddress, node.DataDirectory = addToPort(node.MonitoringAddress, secondPortOffset), dataDirectory
 }
 
-func (f *fixture) waitUntil(description string, predicate func() bool) {
-	for start := time.Now(); !predicate(); time.Sleep(pollInterval) {
-		require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "waiting until %s", description)
-	}
-}
-
 // requireRefusal waits until p exits, and requires that its last message matches pattern.
 func (f *fixture) requireRefusal(p *process, pattern string) {
-	f.waitUntil(p.Name+" exits", func() bool { return !p.IsRunning() })
+	f.WaitUntil(p.Name+" exits", func() bool { return !p.IsRunning() })
 	require.Regexp(f.t, pattern, p.ReadLogTail(1))
 }
 
@@ -110,7 +104,7 @@ func runClone(f *fixture, victim *process) {
 	f.copyDirectory(victim, directory)
 	f.holdLoad()
 	clone := f.startVariant(victim, func(_ *config.Config, node *config.Node) { moveNode(node, directory) })
-	f.waitUntil("one of two processes with one name exits", func() bool { return !clone.IsRunning() || !victim.IsRunning() })
+	f.WaitUntil("one of two processes with one name exits", func() bool { return !clone.IsRunning() || !victim.IsRunning() })
 	f.holdLoad()
 	f.writeSampleObjects()
 	f.requireSampleObjects()

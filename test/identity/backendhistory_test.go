@@ -45,7 +45,7 @@ func (f *fixture) waitForWitnesses() {
 	f.t.Helper()
 	const requiredChangeCount = 3
 	contents := map[string][][]byte{}
-	f.waitUntil("the storage servers have saved new observations", func() (isDone bool, state any) {
+	f.WaitForState("the storage servers have saved new observations", func() (isDone bool, state any) {
 		isDone = true
 		for _, process := range f.GetProcesses(config.RoleStorage) {
 			current, _ := os.ReadFile(filepath.Join(process.DataDirectory, "backend-observations"))
@@ -58,7 +58,7 @@ func (f *fixture) waitForWitnesses() {
 
 func (f *fixture) waitForExclusion(name string) {
 	f.t.Helper()
-	f.waitUntil("both peers cover the exclusion of "+name, func() (bool, any) {
+	f.WaitForState("both peers cover the exclusion of "+name, func() (bool, any) {
 		return !slices.ContainsFunc(f.GetAdminClient().ReadStatus().Nodes, func(node admin.NodeStatus) bool {
 			return node.Role == config.RoleBackend && node.Name != name && (node.Backend == nil || !slices.Contains(node.Backend.ExcludedPeers, name))
 		}), nil
@@ -101,7 +101,7 @@ func TestGatewayThatStartsOnARolledBackBackendUsesNoOldMap(t *testing.T) {
 	f.startStopped()
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
 	var response s3client.Response
-	f.waitUntil("the restarted gateway answers", func() (bool, any) {
+	f.WaitForState("the restarted gateway answers", func() (bool, any) {
 		err := client.Do(t.Context(), &s3client.Request{Method: http.MethodGet, Key: "key", SingleAttempt: true}, &response)
 		return response.Status != 0, err
 	})
@@ -139,7 +139,7 @@ func TestWitnessExposesSnapshotAfterExclusion(t *testing.T) {
 	mountSnapshot := f.takeSnapshots(servers[1])
 	servers[2].Kill()
 	require.NoError(t, servers[0].Start())
-	f.waitUntil("tenure exclude succeeds", func() (bool, any) {
+	f.WaitForState("tenure exclude succeeds", func() (bool, any) {
 		output, err := f.RunCommand("exclude", servers[2].Name, "--wait", "0")
 		return err == nil, output
 	})
@@ -187,7 +187,7 @@ func TestWitnessExposesSnapshotsOfTheCurrentBoots(t *testing.T) {
 func (f *fixture) requireRefusalOrEveryObject() {
 	f.t.Helper()
 	var isRefused bool
-	f.waitUntil("the cluster serves, or reports the rollback", func() (bool, any) {
+	f.WaitForState("the cluster serves, or reports the rollback", func() (bool, any) {
 		f.requireNoWrongAnswer()
 		status := f.GetAdminClient().ReadStatus()
 		isRefused = slices.ContainsFunc(status.Problems, func(problem admin.Problem) bool {
@@ -253,7 +253,7 @@ func TestRecoveryOpensEveryShardAfterARollbackOfOneReplicaSet(t *testing.T) {
 			mountSnapshots()
 			f.ResetAdminClient()
 			f.recoverStopped()
-			f.waitUntil("the cluster is healthy", func() (bool, any) {
+			f.WaitForState("the cluster is healthy", func() (bool, any) {
 				f.startStopped()
 				problems := f.GetAdminClient().ReadStatus().Problems
 				return len(problems) == 0, problems

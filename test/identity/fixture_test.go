@@ -90,7 +90,7 @@ func (f *fixture) requireObjects() {
 // requireTwoCopies waits until fsck reads both copies of every object.
 func (f *fixture) requireTwoCopies() {
 	f.t.Helper()
-	f.waitUntil("fsck finds two copies of every object", func() (bool, any) {
+	f.WaitForState("fsck finds two copies of every object", func() (bool, any) {
 		output, err := f.RunCommand("fsck")
 		return err == nil, fmt.Sprint(output, err)
 	})
@@ -117,22 +117,10 @@ func (f *fixture) requireNoWrongAnswer() {
 	}
 }
 
-// waitUntil polls check, whose second result explains a timeout.
-func (f *fixture) waitUntil(description string, check func() (bool, any)) {
-	f.t.Helper()
-	for start := time.Now(); ; time.Sleep(pollInterval) {
-		isDone, state := check()
-		if isDone {
-			return
-		}
-		require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "timeout while waiting until %s; last state: %v", description, state)
-	}
-}
-
 // waitForProblem waits until the status has a problem of kind whose message contains expected.
 func (f *fixture) waitForProblem(kind admin.ProblemKind, expected string) {
 	f.t.Helper()
-	f.waitUntil(fmt.Sprintf("the status has a problem %s with %q", kind, expected), func() (bool, any) {
+	f.WaitForState(fmt.Sprintf("the status has a problem %s with %q", kind, expected), func() (bool, any) {
 		problems := f.GetAdminClient().ReadStatus().Problems
 		return slices.ContainsFunc(problems, func(problem admin.Problem) bool {
 			return problem.Kind == kind && strings.Contains(problem.Message, expected)
@@ -143,7 +131,7 @@ func (f *fixture) waitForProblem(kind admin.ProblemKind, expected string) {
 // waitForExit waits until process has exited by itself, and requires expected in its last message.
 func (f *fixture) waitForExit(process *localcluster.Process, expected string) {
 	f.t.Helper()
-	f.waitUntil(process.Name+" exits", func() (bool, any) { return !process.IsRunning(), process.ReadLogTail(5) })
+	f.WaitForState(process.Name+" exits", func() (bool, any) { return !process.IsRunning(), process.ReadLogTail(5) })
 	require.Contains(f.t, process.ReadLogTail(3), expected)
 }
 

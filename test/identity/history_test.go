@@ -62,7 +62,7 @@ func TestRecoveryReusesNoIDAndRecoversMovedVolumes(t *testing.T) {
 	for _, name := range servers {
 		f.requireCommand("drain", name, "--wait", clustertest.ReadyTimeout.String())
 	}
-	f.waitUntil("the drained servers have deleted their replicas", func() (bool, any) {
+	f.WaitForState("the drained servers have deleted their replicas", func() (bool, any) {
 		extents := f.listExtentFiles(servers, movedID)
 		return len(extents) == 0, extents
 	})
@@ -110,7 +110,7 @@ func TestGatewayThatRunsAcrossARollbackAnswersNothingAndExits(t *testing.T) {
 	gateway.Resume()
 	err := abandonedClient.Do(t.Context(), &s3client.Request{Method: http.MethodPut, Key: "key", SingleAttempt: true}, &s3client.Response{})
 	require.Error(t, err)
-	f.waitUntil("the gateway exits", func() (bool, any) { return !gateway.IsRunning(), gateway.ReadLogTail(5) })
+	f.WaitForState("the gateway exits", func() (bool, any) { return !gateway.IsRunning(), gateway.ReadLogTail(5) })
 	require.Equal(t, 1, gateway.GetExitStatus(), "systemd must restart it")
 	f.StartAll()
 	f.requireTwoCopies()
@@ -127,7 +127,7 @@ func startCollectedFixture(t *testing.T) (f *fixture, restore func(roles ...conf
 	for _, key := range f.keys {
 		require.Equal(t, http.StatusNoContent, f.sendRequest(s3client.Request{Method: http.MethodDelete, Key: key}).Status)
 	}
-	f.waitUntil("the volumes of the backup are deleted", func() (bool, any) {
+	f.WaitForState("the volumes of the backup are deleted", func() (bool, any) {
 		var extents []string
 		for volume := range backedUp.Volumes.IterateVolumes() {
 			extents = append(extents, f.listExtentFiles(volume.ListServers(), volume.ID)...)
@@ -170,12 +170,12 @@ func TestReturnedDiskRestoresLostObjectsAfterItsServerHasMoved(t *testing.T) {
 	replacement := f.startVariant(servers[0].Name, moveNode(t, filepath.Join(t.TempDir(), "replacement")))
 	f.waitForStorageAddress(replacement)
 	require.NoError(t, servers[1].Start())
-	f.waitUntil("the status names both servers", func() (bool, any) {
+	f.WaitForState("the status names both servers", func() (bool, any) {
 		unread := f.GetAdminClient().ReadStatus().ListUnreadServers()
 		return len(unread) == 2, unread
 	})
 	f.requireCommand("drain", servers[0].Name, servers[1].Name, "--lost", "--wait", "0")
-	f.waitUntil("fsck lists the lost keys", func() (bool, any) {
+	f.WaitForState("fsck lists the lost keys", func() (bool, any) {
 		report, err := f.GetAdminClient().CheckPointers(4, func(admin.CheckReport) {})
 		return err == nil && len(report.ListLost()) == len(keys), err
 	})

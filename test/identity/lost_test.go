@@ -64,7 +64,7 @@ func (f *fixture) declareLost(servers []*localcluster.Process) string {
 // waitForRefill waits until every piece that is not lost has two good copies. The end of 'drain --lost' does not wait for an emptied server's catch-up.
 func (f *fixture) waitForRefill() {
 	f.t.Helper()
-	f.waitUntil("only the lost pieces lack a copy", func() (bool, any) {
+	f.WaitForState("only the lost pieces lack a copy", func() (bool, any) {
 		report, err := f.GetAdminClient().CheckPointers(4, func(admin.CheckReport) {})
 		return err == nil && report.CountProblems() == report.LostCount, fmt.Sprint(report, err)
 	})
@@ -74,7 +74,7 @@ func (f *fixture) waitForRefill() {
 func (f *fixture) requireReportedLoss(keys []string) {
 	f.t.Helper()
 	f.waitForProblem(admin.KindVolumesLost, "tenure fsck")
-	f.waitUntil("fsck lists exactly the lost keys", func() (bool, any) {
+	f.WaitForState("fsck lists exactly the lost keys", func() (bool, any) {
 		report, err := f.GetAdminClient().CheckPointers(4, func(admin.CheckReport) {})
 		var listed []string
 		for _, problem := range report.ListLost() {
@@ -86,7 +86,7 @@ func (f *fixture) requireReportedLoss(keys []string) {
 	require.ErrorContains(f.t, err, fmt.Sprintf("This deletes %d objects", len(keys)))
 	for _, key := range keys {
 		require.Contains(f.t, output, `"`+key+`"`)
-		f.waitUntil("a read names the loss", func() (bool, any) {
+		f.WaitForState("a read names the loss", func() (bool, any) {
 			err := f.client.Do(f.t.Context(), &s3client.Request{Method: http.MethodGet, Key: key, SingleAttempt: true}, &s3client.Response{})
 			require.Error(f.t, err)
 			return strings.Contains(err.Error(), "status 500 DataLost"), err
@@ -145,7 +145,7 @@ func TestLostDisksOfEmptiedServers(t *testing.T) {
 	f.startStopped()
 	f.waitForProblem(admin.KindNameRefused, "--lost' if both are lost")
 	f.waitForProblem(admin.KindVolumesUnavailable, "no complete, reachable copy")
-	f.waitUntil("the status names both servers", func() (bool, any) {
+	f.WaitForState("the status names both servers", func() (bool, any) {
 		unread := f.GetAdminClient().ReadStatus().ListUnreadServers()
 		return len(unread) == 2, unread
 	})
@@ -173,7 +173,7 @@ func TestLostDisksAfterARollbackOfAllStorageServers(t *testing.T) {
 	earlierCount := len(f.keys)
 	f.rollBackDisks(config.RoleStorage)
 	f.waitForProblem(admin.KindNameRefused, "data_dir was rolled back")
-	f.waitUntil("the status names all servers", func() (bool, any) {
+	f.WaitForState("the status names all servers", func() (bool, any) {
 		unread := f.GetAdminClient().ReadStatus().ListUnreadServers()
 		return len(unread) == 3, unread
 	})
@@ -204,7 +204,7 @@ func TestMountingEitherOfTwoMissingDisksRestoresTheVolume(t *testing.T) {
 			mounts := []func(){f.unmountDisks(servers[0]), f.unmountDisks(servers[1])}
 			require.NoError(t, servers[0].Start())
 			f.waitForProblem(admin.KindNodeNotReady, servers[0].Name)
-			f.waitUntil(servers[0].Name+" has registered", func() (bool, any) {
+			f.WaitForState(servers[0].Name+" has registered", func() (bool, any) {
 				node := f.GetAdminClient().ReadStatus().FindNode(servers[0].Name)
 				return node.Storage != nil && node.Storage.IncompleteVolumeCount > 0, node
 			})

@@ -98,7 +98,7 @@ func TestStatusNamesEachDifferenceOfConfiguration(t *testing.T) {
 	f.waitUntilReady(changed)
 	f.waitForProblem(admin.KindConfigurationMismatch, `metadata-2 runs with another version of the configuration: cluster.retry_window is "10m0s", and "1h0m0s" in this file; give`)
 	const shardCountMessage = "cluster.shard_count is 7 in the configuration, but the cluster was created with 32 shards"
-	f.waitUntil("the node logs the change", func() (bool, any) { return containsLogLine(changed, shardCountMessage) })
+	f.WaitForState("the node logs the change", func() (bool, any) { return containsLogLine(changed, shardCountMessage) })
 	output, err := f.RunCommand("status", "--wait", "1m", "--config", changed.Command[3])
 	require.NoError(t, err, "a rolling restart must be able to continue")
 	require.Contains(t, output, shardCountMessage)

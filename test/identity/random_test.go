@@ -42,7 +42,7 @@ func (f *historyFixture) drawProcess(role config.Role) *localcluster.Process {
 
 // superviseUntilHealthy also restarts the nodes that exit because they have seen an abandoned history.
 func (f *historyFixture) superviseUntilHealthy() {
-	f.waitUntil("the cluster is healthy", func() (bool, any) {
+	f.WaitForState("the cluster is healthy", func() (bool, any) {
 		f.startStopped()
 		output, err := f.RunCommand("status", "--wait", "1s")
 		if err == nil { // A gateway of an abandoned history counts as ready until its next read of the map.

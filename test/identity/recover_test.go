@@ -48,7 +48,7 @@ func (f *fixture) recoverAndStart(flags ...string) string {
 // mergeDisks runs 'tenure merge-disks' once all backend servers wait.
 func (f *fixture) mergeDisks() {
 	f.t.Helper()
-	f.waitUntil("all backend servers wait", func() (bool, any) {
+	f.WaitForState("all backend servers wait", func() (bool, any) {
 		names := f.GetAdminClient().ReadProgress().ListWaitingBackendServers()
 		return len(names) == len(f.GetProcesses(config.RoleBackend)), names
 	})

@@ -259,7 +259,7 @@ func TestStorageServerThatMissedARestoreDoesNotBlockTwoBackendRestarts(t *testin
 		process.Kill()
 	}
 	f.startProcesses(missed)
-	f.waitUntil("the missed server runs", func() (bool, any) { return containsLogLine(missed, "node started") })
+	f.WaitForState("the missed server runs", func() (bool, any) { return containsLogLine(missed, "node started") })
 	time.Sleep(3 * time.Second)
 	f.startProcesses(restarted...)
 	f.requireRestoredState()
@@ -283,7 +283,7 @@ func TestUnpackedDirectoriesWaitForTheRestoreCommand(t *testing.T) {
 			}
 			f.startStopped()
 			for _, process := range f.findProcesses(taken.names...) {
-				f.waitUntil(process.Name+" logs the command", func() (bool, any) { return containsLogLine(process, "run 'tenure restore'") })
+				f.WaitForState(process.Name+" logs the command", func() (bool, any) { return containsLogLine(process, "run 'tenure restore'") })
 			}
 			output, err := f.RunCommand("status")
 			require.Error(t, err)

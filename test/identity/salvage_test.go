@@ -77,7 +77,7 @@ func TestRecoveryKeepsTheObjectsThatPrecedeTheSnapshots(t *testing.T) {
 			mountSnapshots()
 			f.ResetAdminClient()
 			f.recoverStopped()
-			f.waitUntil("the cluster is healthy", func() (bool, any) {
+			f.WaitForState("the cluster is healthy", func() (bool, any) {
 				f.startStopped()
 				problems := f.GetAdminClient().ReadStatus().Problems
 				return len(problems) == 0, problems

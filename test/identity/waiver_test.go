@@ -50,7 +50,7 @@ func TestWaiverStartsAClusterWithoutItsRepairedWitnesses(t *testing.T) {
 	f.requireRefusedCommand("no backend server answers", "witness", "waive", "--yes", "storage-1")
 	f.startAllExcept(dead...)
 	const advice = "run 'tenure witness waive storage-1 storage-2 storage-3'"
-	f.waitUntil("the log names the waiver", func() (bool, any) { return containsLogLine(metadata, advice) })
+	f.WaitForState("the log names the waiver", func() (bool, any) { return containsLogLine(metadata, advice) })
 	f.requireRefusedCommand("This assumes that no backend disk was rolled back", "witness", "waive", "storage-1", "storage-2", "storage-3")
 	f.requireRefusedCommand("storage-4 answers", "witness", "waive", "--yes", "storage-1", "storage-4")
 	f.requireRefusedCommand(`no storage server named "backend-1"`, "witness", "waive", "--yes", "storage-1", "backend-1")
@@ -114,7 +114,7 @@ func waiveOnSnapshots(t *testing.T, beforePowerLoss func(*fixture)) *fixture {
 	}
 	f.requireCommand("witness", "waive", "--yes", "storage-2", "storage-3")
 	require.NoError(t, servers[1].Start())
-	f.waitUntil("storage-2 answers", func() (bool, any) { return f.GetAdminClient().ReadStatus().FindNode("storage-2").IsRunning(), nil })
+	f.WaitForState("storage-2 answers", func() (bool, any) { return f.GetAdminClient().ReadStatus().FindNode("storage-2").IsRunning(), nil })
 	f.startAllExcept(servers[2])
 	return f
 }
@@ -164,7 +164,7 @@ func TestStatusAdvisesNoRecoveryOnceTheCurrentDisksAreBack(t *testing.T) {
 	f.startAllExcept(silent...)
 	f.waitForProblem(admin.KindNodeNotReady, "run 'tenure witness waive storage-1 storage-2'")
 	time.Sleep(startDelay)
-	f.waitUntil("no problem names a recovery", func() (bool, any) {
+	f.WaitForState("no problem names a recovery", func() (bool, any) {
 		problems := f.GetAdminClient().ReadStatus().FormatProblems()
 		return !strings.Contains(problems, "tenure recover"), problems
 	})

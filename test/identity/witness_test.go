@@ -57,7 +57,7 @@ func TestGatewayThatStartsBeforeTheWitnessesUsesNoOldMap(t *testing.T) {
 	f.startStopped()
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
 	var response s3client.Response
-	f.waitUntil("the restarted gateway answers", func() (bool, any) {
+	f.WaitForState("the restarted gateway answers", func() (bool, any) {
 		err := client.Do(t.Context(), &s3client.Request{Method: http.MethodGet, Key: "key", SingleAttempt: true}, &response)
 		return response.Status != 0, err
 	})
@@ -105,7 +105,7 @@ func (f *fixture) requireLostWritesReport(witness *localcluster.Process) {
 	f.t.Helper()
 	require.NoError(f.t, witness.Start())
 	f.waitForProblem(admin.KindWritesLost, "according to "+witness.Name)
-	f.waitUntil("the log reports the loss", func() (bool, any) { return containsLogLine(witness, "acknowledged writes may be lost") })
+	f.WaitForState("the log reports the loss", func() (bool, any) { return containsLogLine(witness, "acknowledged writes may be lost") })
 	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, "http://"+witness.MonitoringAddress+"/metrics", nil)
 	require.NoError(f.t, err)
 	request.SetBasicAuth("admin", f.Config.Monitoring.Password)
@@ -303,7 +303,7 @@ func TestListCommandsUseNoRolledBackMap(t *testing.T) {
 	mountSnapshots()
 	f.startAllExcept()
 	for _, command := range []string{"key list", "rule list", "locate later-bucket key"} {
-		f.waitUntil(command+" reports the rollback", func() (bool, any) {
+		f.WaitForState(command+" reports the rollback", func() (bool, any) {
 			output, err := f.RunCommand(strings.Fields(command)...)
 			require.Error(t, err, output)
 			return strings.Contains(output+err.Error(), rollbackMessage), err

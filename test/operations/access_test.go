@@ -40,10 +40,10 @@ func TestAccessKeysAndWriteRules(t *testing.T) {
 	require.Equal(t, http.StatusOK, sendRequest(t, runner, overwrite).Status)
 
 	runCommand(t, cluster, "key", "update", "runner", "--read", "cache")
-	waitUntil(t, "the key is read-only", func() bool { return sendRequest(t, runner, overwrite).Status == http.StatusForbidden })
+	clustertest.WaitUntil(t, "the key is read-only", func() bool { return sendRequest(t, runner, overwrite).Status == http.StatusForbidden })
 	requireObjects(t, runner, "release/1")
 	runCommand(t, cluster, "key", "delete", "runner")
-	waitUntil(t, "the key is revoked", func() bool {
+	clustertest.WaitUntil(t, "the key is revoked", func() bool {
 		return sendRequest(t, runner, s3client.Request{Method: http.MethodGet, Key: "release/1"}).Status == http.StatusForbidden
 	})
 	requireCommandError(t, cluster, "does not exist", "key", "delete", "runner")

@@ -81,7 +81,7 @@ func TestDeployAndAddServers(t *testing.T) {
 		startCommand(t, executable, role, "--name", role+"-4")
 	}
 	expected := regexp.MustCompile(`(?s)metadata-4 +new +ready +\S+ +64 shards.*storage-4 +new +ready +\S+ +[1-9]\d* volume`)
-	waitUntil(t, "the new servers have their share", func() bool {
+	clustertest.WaitUntil(t, "the new servers have their share", func() bool {
 		return expected.MatchString(runTenure("status", "--nodes", "--wait", waitTimeout.String()))
 	})
 	requireObjects(t, client, keys...)

@@ -118,13 +118,6 @@ func readJSON[Result any](t *testing.T, cluster *clustertest.Cluster, arguments 
 	return result
 }
 
-func waitUntil(t *testing.T, description string, predicate func() bool) {
-	t.Helper()
-	for start := time.Now(); !predicate(); time.Sleep(pollInterval) {
-		require.Less(t, time.Since(start), waitTimeout, "timeout while waiting until %s", description)
-	}
-}
-
 func fetchURL(t *testing.T, url string) (status int, body string) {
 	t.Helper()
 	response, err := http.Get(url)

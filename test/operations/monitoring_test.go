@@ -109,7 +109,7 @@ func checkStatusPage(t *testing.T, cluster *clustertest.Cluster, client *s3clien
 			_ = client.Do(ctx, &s3client.Request{Method: http.MethodHead, Key: hotKey}, &s3client.Response{})
 		}
 	}()
-	waitUntil(t, "the key is hot", func() bool { return len(cluster.GetAdminClient().ReadStatus().HotKeys) > 0 })
+	clustertest.WaitUntil(t, "the key is hot", func() bool { return len(cluster.GetAdminClient().ReadStatus().HotKeys) > 0 })
 
 	address := cluster.FindProcess("gateway-2").MonitoringAddress
 	host, _, _ := strings.Cut(address, ":")

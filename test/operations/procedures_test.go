@@ -105,7 +105,7 @@ func TestReplaceDeadServers(t *testing.T) {
 	report := readJSON[admin.CheckReport](t, cluster, "fsck")
 	require.Positive(t, report.DegradedCount)
 	require.Zero(t, report.LostCount)
-	waitUntil(t, "the other copy must not be stopped", func() bool {
+	clustertest.WaitUntil(t, "the other copy must not be stopped", func() bool {
 		status := readJSON[admin.Status](t, cluster, "status")
 		return status.Volumes.DegradedCount > 0 && !status.FindNode(holder[1].Server).SafeToStop
 	})
@@ -136,7 +136,7 @@ func TestReplaceStorageDisks(t *testing.T) {
 	require.NoError(t, first.Wipe())
 	second.Kill()
 	require.NoError(t, second.Start())
-	waitUntil(t, "the drain waits for a complete copy", func() bool {
+	clustertest.WaitUntil(t, "the drain waits for a complete copy", func() bool {
 		_, err := cluster.RunCommand("drain", first.Name, "--wait", "500ms")
 		require.Error(t, err)
 		return strings.Contains(err.Error(), "pass --lost if the disk of "+first.Name)
@@ -199,7 +199,7 @@ func TestFsckReportsDamagedAndLostPieces(t *testing.T) {
 	corruptObject(t, first, "repairable")
 	// fsck reads a failed copy twice, so the repair may finish before it reports the damage.
 	require.Zero(t, readJSON[admin.CheckReport](t, cluster, "fsck").LostCount)
-	waitUntil(t, "the read by fsck has caused a repair", func() bool {
+	clustertest.WaitUntil(t, "the read by fsck has caused a repair", func() bool {
 		_, metrics := fetchURL(t, "http://"+cluster.FindProcess("storage-1").MonitoringAddress+"/metrics")
 		return strings.Contains(metrics, "\ntenure_storage_repaired_records_total 1\n")
 	})

@@ -74,7 +74,7 @@ func (c backgroundCommand) readOutput() string {
 
 func (c backgroundCommand) waitForOutput(t *testing.T, expected string) {
 	t.Helper()
-	waitUntil(t, "the output contains "+expected, func() bool { return strings.Contains(c.readOutput(), expected) })
+	clustertest.WaitUntil(t, "the output contains "+expected, func() bool { return strings.Contains(c.readOutput(), expected) })
 }
 
 func startUp(t *testing.T, directory string, flags ...string) (backgroundCommand, localcluster.Description) {
@@ -145,7 +145,7 @@ func TestUpKeepsDataAndLeavesNoProcess(t *testing.T) {
 	requireObjects(t, client, keys...)
 
 	require.NoError(t, up.Process.Kill())
-	waitUntil(t, "the kernel has killed every node", func() bool { return !hasRunningNode(restarted) })
+	clustertest.WaitUntil(t, "the kernel has killed every node", func() bool { return !hasRunningNode(restarted) })
 
 	for _, process := range restarted.Processes {
 		require.NoError(t, os.RemoveAll(process.DataDirectory))

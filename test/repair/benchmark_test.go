@@ -29,7 +29,7 @@ func BenchmarkRestoreEmptiedServer(b *testing.B) {
 			require.NoError(b, emptied.Wipe())
 			start := time.Now()
 			f.Restart(emptied)
-			f.waitUntil("every volume has two copies", func() bool { return f.GetAdminClient().ReadStatus().Volumes.DegradedCount == 0 })
+			f.WaitUntil("every volume has two copies", func() bool { return f.GetAdminClient().ReadStatus().Volumes.DegradedCount == 0 })
 			b.ReportMetric(time.Since(start).Seconds(), "s-to-two-copies")
 			b.ReportMetric(emptiedMiB, "MiB")
 			b.ReportMetric(0, "ns/op")

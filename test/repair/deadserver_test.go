@@ -37,7 +37,7 @@ func TestDeletesFreeAFullStoreWithADeadServer(t *testing.T) {
 			time.Sleep(30 * time.Second) // Collection takes every volume that it accepts.
 			f.deleteEvenly(60)
 			// Two servers hold two thirds of fullCount, and 36% of it remain.
-			f.waitUntil("the store holds 45% of its first object count", func() bool {
+			f.WaitUntil("the store holds 45% of its first object count", func() bool {
 				f.fillStore()
 				return len(f.keys) >= fullCount*45/100
 			})

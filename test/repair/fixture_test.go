@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -112,13 +111,6 @@ func (f *fixture) requireReadable() {
 		}
 		return err
 	}))
-}
-
-func (f *fixture) waitUntil(description string, predicate func() bool) {
-	f.t.Helper()
-	for start := time.Now(); !predicate(); time.Sleep(50 * time.Millisecond) {
-		require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "waiting until %s", description)
-	}
 }
 
 // requireTwoCopiesWithout waits until no volume has a replica on the named server, and reads both copies of every object.

@@ -114,7 +114,7 @@ func TestFullStoreRecoversAfterEvenDeletes(t *testing.T) {
 		return isDeleted
 	})
 	expectedCount := (len(f.keys) + fullCount) / 2
-	f.waitUntil("half of the deleted objects are replaced", func() bool {
+	f.WaitUntil("half of the deleted objects are replaced", func() bool {
 		f.fillStore()
 		return len(f.keys) >= expectedCount
 	})
@@ -138,7 +138,7 @@ func TestFullStoreRebalancesOntoANewServerUnderLoad(t *testing.T) {
 	f.fillStore()
 	fullCount := len(f.keys)
 	f.Restart(added)
-	f.waitUntil("half of the new space is used", func() bool {
+	f.WaitUntil("half of the new space is used", func() bool {
 		f.fillStore()
 		return len(f.keys) >= fullCount+fullCount/6
 	})

@@ -39,7 +39,7 @@ func TestServerWhoseFileSystemFailsIsRepaired(t *testing.T) {
 	directory := f.findPath("storage-1", "/volumes")
 	require.NoError(t, os.RemoveAll(directory))
 	require.NoError(t, os.WriteFile(directory, nil, 0o600))
-	f.waitUntil("the status reports the disk", func() bool { return f.GetAdminClient().ReadStatus().FindProblem(admin.KindDiskFailed) != nil })
+	f.WaitUntil("the status reports the disk", func() bool { return f.GetAdminClient().ReadStatus().FindProblem(admin.KindDiskFailed) != nil })
 	_, err := f.RunCommand("status", "--safe-to-stop", "storage-2")
 	require.Error(t, err)
 	f.writeObjects(20)
@@ -109,7 +109,7 @@ func TestDownloadOutlastsTheCollectionOfItsVersion(t *testing.T) {
 		})
 	})
 	for _, server := range f.GetProcesses(config.RoleStorage) {
-		f.waitUntil(server.Name+" has applied the map without the volume", func() bool {
+		f.WaitUntil(server.Name+" has applied the map without the volume", func() bool {
 			status, err := storagerpc.GetStatus.Call(f.GetAdminClient().Endpoint, server.GetPeer(), time.Second, &storagerpc.StatusRequest{MapVersion: removal.Version})
 			return err == nil && status.MapVersion >= removal.Version
 		})

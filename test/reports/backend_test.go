@@ -40,7 +40,7 @@ func TestReportsOfAPowerLossAfterWhichOneBackendServerStaysDown(t *testing.T) {
 			require.NoError(t, process.Start())
 		}
 	}
-	f.waitUntil("the status names the command that restores the service", func() bool {
+	f.WaitUntil("the status names the command that restores the service", func() bool {
 		return strings.Contains(f.GetAdminClient().ReadStatus().FormatProblems(), "tenure exclude")
 	})
 	status := f.waitForProblem(admin.KindBackendUnavailable, "backend-3")

@@ -69,7 +69,7 @@ func TestMetricsOfACacheHit(t *testing.T) {
 	f.runCommand("bucket", "set", bucketName, "--yes", "--cache-size", "16MiB", "--cache-min-age", "1s")
 	f.sendToKeys(http.StatusOK, http.MethodPut, 1)
 	fillerCount := 0
-	f.waitUntil("the object that is being read is refreshed", func() bool {
+	f.WaitUntil("the object that is being read is refreshed", func() bool {
 		fillerCount++
 		f.send(http.StatusOK, s3client.Request{Method: http.MethodPut, Key: fmt.Sprint("filler-", fillerCount), IfAbsent: true, Body: make([]byte, 128<<10)})
 		f.sendToKeys(http.StatusOK, http.MethodGet, 1)

@@ -86,7 +86,7 @@ func TestReportsOfHitsAndEvictions(t *testing.T) {
 		f.send(http.StatusOK, s3client.Request{Method: http.MethodPut, Key: fmt.Sprint("filler-", index), Body: make([]byte, bodyBytes)})
 	}
 	var buckets []admin.BucketStatus
-	f.waitUntil("every object is counted as stored or as evicted, and the cache has its size", func() bool {
+	f.WaitUntil("every object is counted as stored or as evicted, and the cache has its size", func() bool {
 		output, err := f.RunCommand("bucket", "list", "--json")
 		require.NoError(t, err)
 		require.NoError(t, json.Unmarshal([]byte(output), &buckets))
@@ -106,7 +106,7 @@ func TestReportsOfHitsAndEvictions(t *testing.T) {
 func TestTakeoversOutlastARestartWhichIsNoTakeover(t *testing.T) {
 	f := createFixture(t, localcluster.Options{MetadataServers: 2, StorageServers: 2}).start()
 	f.FindProcess("metadata-1").Kill()
-	f.waitUntil("metadata-1 is replaced", func() bool { return len(f.GetAdminClient().ReadStatus().Takeovers) > 0 })
+	f.WaitUntil("metadata-1 is replaced", func() bool { return len(f.GetAdminClient().ReadStatus().Takeovers) > 0 })
 	f.Restart(f.FindProcess("metadata-1"))
 	f.WaitForBalance()
 	takeovers := f.WaitForHealth().Takeovers

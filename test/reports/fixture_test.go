@@ -60,7 +60,7 @@ func (f *fixture) start() *fixture {
 	f.WaitForBalance()
 	f.client = f.NewClient(bucketName)
 	// The controller opens two volumes on average for each storage server. Tests count them.
-	f.waitUntil("the volumes are open", func() bool {
+	f.WaitUntil("the volumes are open", func() bool {
 		return f.WaitForHealth().Volumes.OpenCount >= 2*len(f.GetProcesses(config.RoleStorage)) || len(f.GetProcesses(config.RoleStorage)) == 2
 	})
 	return f
@@ -109,18 +109,11 @@ func (f *fixture) startRequests(count int, request s3client.Request) (countStatu
 	}
 }
 
-func (f *fixture) waitUntil(description string, predicate func() bool) {
-	f.t.Helper()
-	for start := time.Now(); !predicate(); time.Sleep(pollInterval) {
-		require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "timeout while waiting until %s", description)
-	}
-}
-
 // pause returns once every thread of the named node has stopped. On a busy machine that is some time after the signal.
 func (f *fixture) pause(name string) {
 	process := f.FindProcess(name)
 	process.Pause()
-	f.waitUntil(name+" is stopped", func() bool {
+	f.WaitUntil(name+" is stopped", func() bool {
 		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", process.GetPID()))
 		require.NoError(f.t, err)
 		return !slices.ContainsFunc(paths, func(path string) bool {

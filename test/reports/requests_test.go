@@ -204,7 +204,7 @@ func TestMetricsOfASlowBackendServer(t *testing.T) {
 	const series = "tenure_backend_client_hedges_total"
 	baseline, servers, attemptCount := f.scrape("gateway")[series], f.GetProcesses(config.RoleBackend), 0
 	// A read starts at two of the three replicas, so only a pause of one of those causes a hedge.
-	f.waitUntil("a read is repeated on another replica", func() bool {
+	f.WaitUntil("a read is repeated on another replica", func() bool {
 		attemptCount++
 		paused := servers[attemptCount%len(servers)]
 		f.pause(paused.Name)

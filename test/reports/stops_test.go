@@ -76,7 +76,7 @@ func TestFsckCountsUnreachablePiecesApartFromLostOnes(t *testing.T) {
 	f.corruptBody("storage-1", "key-3")
 	require.NoError(t, f.FindProcess("storage-1").Start())
 	require.NoError(t, f.FindProcess("storage-2").Start())
-	f.waitUntil("every copy is reachable", func() bool {
+	f.WaitUntil("every copy is reachable", func() bool {
 		report, err := f.GetAdminClient().CheckPointers(4, func(admin.CheckReport) {})
 		return err == nil && report.DegradedCount+report.UnreachableCount == 0
 	})

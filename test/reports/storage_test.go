@@ -101,7 +101,7 @@ func TestReportsOfADiskThatFailsUnderARunningServer(t *testing.T) {
 	status := f.waitForProblem(admin.KindDiskFailed, "storage-1")
 	require.NotNil(t, status.FindProblem(admin.KindWritesUnavailable))
 	require.False(t, status.FindNode("storage-2").SafeToStop)
-	f.waitUntil("each volume of the server is due to be copied", func() bool {
+	f.WaitUntil("each volume of the server is due to be copied", func() bool {
 		return int(f.scrape("metadata")["tenure_controller_pending_copies"]) == f.countVolumes("storage-1")
 	})
 	require.Contains(t, f.waitForProblem(admin.KindCopiesPending).FormatProblems(), "none is in progress")
@@ -186,7 +186,7 @@ func TestMetricsOfAStorageServerWhoseReadQueueIsFull(t *testing.T) {
 	for range requestCount {
 		method.Send(endpoint, server.GetPeer(), time.Minute, request, func(*storagerpc.ReadReply, error) {})
 	}
-	f.waitUntil("the requests are sent", func() bool { return transport.GetStatistics().FramesSent >= expectedFrameCount })
+	f.WaitUntil("the requests are sent", func() bool { return transport.GetStatistics().FramesSent >= expectedFrameCount })
 	server.Resume()
 	f.requireValues(server.Name, bounds{"tenure_storage_overloaded_requests_total": expectAtLeast(1)})
 	f.requireValues("storage-2", bounds{"tenure_storage_overloaded_requests_total": expectExactly(0)})
@@ -199,7 +199,7 @@ func TestMetricsOfTheScrub(t *testing.T) {
 	f.requireValues("storage-1", bounds{"tenure_storage_scrubbed_bytes_total": expectAtLeast(count * bodyBytes)})
 	// The age falls only when a pass has verified every volume.
 	previousAge := 0.0
-	f.waitUntil("the scrub's age falls", func() bool {
+	f.WaitUntil("the scrub's age falls", func() bool {
 		age := f.scrape("storage-1")["tenure_storage_scrub_age_seconds"]
 		defer func() { previousAge = age }()
 		return age < previousAge

@@ -114,10 +114,12 @@ func getDiskBytes(cluster *clustertest.Cluster, role config.Role) (byteCount int
 	return byteCount
 }
 
+// waitUntil allows for the delays of collection, and reports the space in use at a timeout.
 func (s *testStore) waitUntil(description string, predicate func() bool) {
-	for start := time.Now(); !predicate(); time.Sleep(100 * time.Millisecond) {
-		require.Less(s.t, time.Since(start), waitTimeout, "waiting until %s; the storage servers use %d bytes", description, getDiskBytes(s.cluster, config.RoleStorage))
-	}
+	s.t.Helper()
+	clustertest.PollState(s.t, waitTimeout, description, func() (bool, any) {
+		return predicate(), fmt.Sprint("storage_bytes=", getDiskBytes(s.cluster, config.RoleStorage))
+	})
 }
 
 func TestSpaceIsReclaimedAcrossCrashes(t *testing.T) {

@@ -3,7 +3,6 @@ package clustertest
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,8 +13,6 @@ import (
 	"tenure/internal/node/config"
 	"tenure/internal/tools/s3client"
 )
-
-const pollInterval = 20 * time.Millisecond
 
 // NewClient returns a client with the administrator's credentials, and creates bucket unless it exists.
 func (c *Cluster) NewClient(bucket string) *s3client.Client {
@@ -46,27 +43,24 @@ func (c *Cluster) GetAdminClient() *admin.Client {
 func (c *Cluster) ResetAdminClient() { c.connectOnce = sync.Once{} }
 
 // WaitForHealth returns the status once it lists no problem other than recent refusals and stalls.
-func (c *Cluster) WaitForHealth() *admin.Status {
+func (c *Cluster) WaitForHealth() (status *admin.Status) {
 	c.t.Helper()
-	for start := time.Now(); ; time.Sleep(pollInterval) {
-		status := c.GetAdminClient().ReadStatus()
-		if status.IsSettled() && status.FindProblem(admin.KindConfigurationMismatch) == nil {
-			return status
-		}
-		require.Less(c.t, time.Since(start), ReadyTimeout, "the cluster still has problems: %q", status.Problems)
-	}
+	c.WaitForState("the cluster has no problem", func() (bool, any) {
+		status = c.GetAdminClient().ReadStatus()
+		return status.IsSettled() && status.FindProblem(admin.KindConfigurationMismatch) == nil, status.Problems
+	})
+	return status
 }
 
 // WaitForMap returns the latest published map once it satisfies predicate.
-func (c *Cluster) WaitForMap(predicate func(*clustermap.Map) bool) *clustermap.Map {
+func (c *Cluster) WaitForMap(predicate func(*clustermap.Map) bool) (current *clustermap.Map) {
 	c.t.Helper()
-	for start := time.Now(); ; time.Sleep(pollInterval) {
-		current, err := c.GetAdminClient().ReadMap()
-		if err == nil && predicate(current) {
-			return current
-		}
-		require.Less(c.t, time.Since(start), ReadyTimeout, "no published map satisfies the predicate; last error: %v", err)
-	}
+	c.WaitForState("a published map satisfies the predicate", func() (bool, any) {
+		var err error
+		current, err = c.GetAdminClient().ReadMap()
+		return err == nil && predicate(current), err
+	})
+	return current
 }
 
 // WaitForBalance waits until every running metadata server is a member, and they serve equal shares of the shards.
