@@ -27,6 +27,24 @@ func (g *Gateway) ReloadAccessKey(id string) (*clustermap.AccessKey, clustermap.
 	return latest.FindAccessKey(id), latest.Version, nil
 }
 
+// FindRole is FindAccessKey for a role.
+func (g *Gateway) FindRole(name string) (role *clustermap.Role, version clustermap.Version, err error) {
+	version, err = g.findPermission(func(current *clustermap.Map) bool {
+		role = current.FindRole(name)
+		return role != nil
+	})
+	return role, version, err
+}
+
+// ReloadRole is FindRole with a fresh map.
+func (g *Gateway) ReloadRole(name string) (*clustermap.Role, clustermap.Version, error) {
+	latest, err := g.refreshMap()
+	if err != nil {
+		return nil, 0, err
+	}
+	return latest.FindRole(name), latest.Version, nil
+}
+
 // FindPublicPrefix returns the version of a map in which a public prefix covers name, or 0 if none does in the latest map.
 func (g *Gateway) FindPublicPrefix(name object.Name) (clustermap.Version, error) {
 	return g.findPermission(func(current *clustermap.Map) bool {

@@ -29,6 +29,9 @@ func (g *Gateway) deriveRequestID(write *object.Write, scope requestScope) (id o
 		return id
 	}
 	encoded := appendStrings(make([]byte, 0, 256), write.AccessKeyID, write.Bucket, write.Key, string(scope.operation), write.IdempotencyKey)
+	if write.JobID != "" {
+		encoded = appendStrings(encoded, write.JobID)
+	}
 	if scope.part.UploadID != "" {
 		encoded = appendPartName(encoded, scope.part)
 	}

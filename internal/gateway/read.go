@@ -64,6 +64,9 @@ func (g *Gateway) lookUpVersion(input object.LookupInput, needsAdmission bool, h
 	if _, err := version.UnmarshalMsg(reply.Object); err != nil {
 		return nil, fmt.Errorf("decode the entry of bucket=%q key=%q: %w", name.Bucket, name.Key, err)
 	}
+	if version.Writer != "" && version.WriterJob != "" {
+		version.Writer += " " + version.WriterJob
+	}
 	g.contention.observeRead(clustermap.HashKey(request.Bucket, name.Key), version.ETag)
 	return version, nil
 }

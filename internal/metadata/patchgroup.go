@@ -334,7 +334,7 @@ func (g *patchGroup) stage(t *transaction, bucket *clustermap.Bucket) error {
 	}
 	write := clientWrite{transaction: t, bucket: bucket, key: g.key, current: current}
 	if g.last != nil {
-		write.Write = g.last.Write
+		write.Write, write.authorization = g.last.Write, g.last.call.request.Authorization
 		if g.last.outcome, err = write.stageVersion(g.version); err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ func (w *clientWrite) stageVersion(content object.Object) (metadatarpc.Outcome, 
 	version := &w.stagedVersion
 	*version = content
 	w.stampVersion(version)
+	version.WriterJob = w.authorization.Job.GetName()
 	var err error
 	if version.WriterNumber, err = w.internWriter(w.AccessKeyID); err != nil {
 		return metadatarpc.Outcome{}, err

@@ -11,7 +11,7 @@ import (
 )
 
 // writerTable caches a shard's entries in rangeWriter. Each gives a number to
-// the ID of an access key that has written in the shard, so that a version names
+// the ID of an access key or role that has written in the shard, so that a version names
 // its writer in a few bytes. The entries are never deleted, so they outlast the
 // access keys. The shard's mutex protects the table.
 type writerTable struct {

@@ -3,15 +3,18 @@ package object
 import "github.com/tinylib/msgp/msgp"
 
 // MarshalMsg implements msgp.Marshaler. Unlike a generated method, it omits the
-// optional array elements at the end, Parts and WriterNumber, that are empty.
+// optional array elements at the end, from Parts on, that are empty.
 func (o *Object) MarshalMsg(encoded []byte) (_ []byte, err error) {
 	elementCount := uint32(7)
-	hasParts := len(o.Parts) > 0 || o.WriterNumber != 0
-	if hasParts {
-		elementCount++
-	}
-	if o.WriterNumber != 0 {
-		elementCount++
+	switch {
+	case o.ContentCheck != ContentUnchecked:
+		elementCount = 11
+	case o.WriterJob != "":
+		elementCount = 10
+	case o.WriterNumber != 0:
+		elementCount = 9
+	case len(o.Parts) > 0:
+		elementCount = 8
 	}
 	encoded = msgp.AppendArrayHeader(msgp.Require(encoded, o.Msgsize()), elementCount)
 	encoded = msgp.AppendInt64(encoded, o.Size)
@@ -23,14 +26,20 @@ func (o *Object) MarshalMsg(encoded []byte) (_ []byte, err error) {
 	for index := 0; err == nil && index < len(o.Pieces); index++ {
 		encoded, err = o.Pieces[index].MarshalMsg(encoded)
 	}
-	if hasParts {
+	if elementCount >= 8 {
 		encoded = msgp.AppendArrayHeader(encoded, uint32(len(o.Parts)))
 	}
 	for index := 0; err == nil && index < len(o.Parts); index++ {
 		encoded, err = o.Parts[index].MarshalMsg(encoded)
 	}
-	if o.WriterNumber != 0 {
+	if elementCount >= 9 {
 		encoded = msgp.AppendUint32(encoded, uint32(o.WriterNumber))
+	}
+	if elementCount >= 10 {
+		encoded = msgp.AppendString(encoded, o.WriterJob)
+	}
+	if elementCount >= 11 {
+		encoded = msgp.AppendUint8(encoded, uint8(o.ContentCheck))
 	}
 	return encoded, err
 }

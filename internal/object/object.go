@@ -77,13 +77,27 @@ type Object struct {
 	Parts []PartSummary
 	// WriterNumber is 0 for a version that format 1 stored.
 	WriterNumber WriterNumber
-	// Writer is the access key ID that WriterNumber stands for. It is not stored, and is set only by a lookup that asks for it.
+	// WriterJob is the name of the job that wrote the version, if WriterNumber stands for a role.
+	WriterJob string
+	// ContentCheck is set if a gateway has compared the bytes with the key. No version is stored with ContentDiffers.
+	ContentCheck ContentCheck
+	// Writer is the access key ID that WriterNumber stands for, or the role and the job. It is not stored, and is set only by a lookup that asks for it.
 	Writer string `msg:"-"`
 	// PiecesOffset is the offset of Pieces[0] within the object. It is not stored, and is set only by SelectRange.
 	PiecesOffset int64 `msg:"-"`
 }
 
-// WriterNumber stands for an access key ID within one shard.
+// ContentCheck says whether the last segment of a key is the SHA-256 of a body (R41). Its values are stored.
+type ContentCheck uint8
+
+// The values of ContentCheck.
+const (
+	ContentUnchecked ContentCheck = iota
+	ContentMatches
+	ContentDiffers
+)
+
+// WriterNumber stands for an access key ID or a role within one shard.
 type WriterNumber uint32
 
 // PartSummary describes one part of a completed multipart upload.

@@ -421,6 +421,34 @@ func (z Conditions) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ContentCheck) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ContentCheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ContentCheck(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ContentCheck) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ETag) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -879,6 +907,26 @@ func (z *Object) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WriterJob, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WriterJob")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0010 uint8
+			zb0010, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ContentCheck")
+				return
+			}
+			z.ContentCheck = ContentCheck(zb0010)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -901,7 +949,7 @@ func (z *Object) Msgsize() (s int) {
 	for za0004 := range z.Parts {
 		s += 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Parts[za0004].Checksum)
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.StringPrefixSize + len(z.WriterJob) + msgp.Uint8Size
 	return
 }
 

@@ -24,9 +24,10 @@ const UnknownSize = math.MaxInt64
 
 // Caller describes who sent a write.
 type Caller struct {
-	AccessKeyID   string
-	Administrator bool
-	Authorization clustermap.Authorization
+	// AccessKeyID names the role of a job. JobID then separates its request IDs from those of the role's other jobs (P4).
+	AccessKeyID, JobID string
+	Administrator      bool
+	Authorization      clustermap.Authorization
 	// IdempotencyKey is the client's request ID, or empty if it sent none.
 	IdempotencyKey string
 	// ArrivedAt is no later than the cluster time at which the request reached its gateway. 0 means that the request begins with the call.

@@ -19,6 +19,7 @@ import (
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/cluster/witness"
 	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/gateway/session"
 	"tenure/internal/metadata/collector"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/metadata/metadatarpc"
@@ -74,7 +75,7 @@ func listMessages() []codec {
 		&backendrpc.AcceptLossRequest{}, &witness.Record{}, &witness.Announcement{}, &witness.ExchangeRequest{}, &witness.ExchangeReply{},
 		&logwitness.AppendRequest{}, &logwitness.List{}, &logwitness.LogRequest{}, &logwitness.ObservedReply{}, &logwitness.ReadReply{}, &backendrpc.BootToken{},
 		&backendrpc.ScrubPosition{}, &collector.Usage{}, &commitlog.Checkpoint{}, &usage.BucketSize{}, &usage.Histogram{}, &usage.Table{},
-		&mapstore.Recovery{}, &admin.NodeReport{}, &admin.ProbeRequest{},
+		&mapstore.Recovery{}, &admin.NodeReport{}, &admin.ProbeRequest{}, &session.Session{},
 	}
 }
 

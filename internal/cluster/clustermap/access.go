@@ -29,7 +29,16 @@ func (b *Bucket) IsPublic(key string) bool {
 	return slices.ContainsFunc(b.PublicPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
-var writeRuleNames = [...]string{RuleCreateOnly: "create-only", RuleConditionalOnly: "conditional-only", RulePatchOrConditional: "patch-or-conditional"}
+// IsContentAddressed reports whether a rule of the kind RuleContentAddressed covers key.
+func (b *Bucket) IsContentAddressed(key string) bool {
+	return slices.ContainsFunc(b.WriteRules, func(rule WriteRule) bool {
+		return rule.Kind == RuleContentAddressed && strings.HasPrefix(key, rule.Prefix)
+	})
+}
+
+var writeRuleNames = [...]string{
+	RuleCreateOnly: "create-only", RuleConditionalOnly: "conditional-only", RulePatchOrConditional: "patch-or-conditional", RuleContentAddressed: "content-addressed",
+}
 
 // ParseWriteRuleKind is the inverse of String. Its result is not valid for an unknown name.
 func ParseWriteRuleKind(name string) WriteRuleKind {

@@ -10,6 +10,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Authorization
 //msgp:replace Version with:uint64
+//msgp:replace Job with:string
 //msgp:ignore Permission
 
 // Permission is what an operation requires of an access key that is not an administrator.
@@ -35,6 +36,8 @@ type Authorization struct {
 	MapVersion Version
 	// SecretID is the Secret.GetID of the secret that the sender has, or 0 if a public prefix permitted the request.
 	SecretID uint64
+	// Job is set if the sender has temporary credentials. SecretID is then the Role.GetSecretID of their role.
+	Job Job
 }
 
 // GetID identifies the secret among those of all access keys. It is never 0.
@@ -64,7 +67,7 @@ func (m *Map) IsRevoked(authorization Authorization, required Permission, bucket
 		return false
 	}
 	if authorization.SecretID != 0 {
-		accessKey := m.findKeyBySecret(authorization.SecretID)
+		accessKey := m.findKeyBySecret(authorization.SecretID, authorization.Job)
 		if accessKey == nil || accessKey.Permits(required, bucket, key) {
 			return accessKey == nil
 		}
@@ -74,7 +77,10 @@ func (m *Map) IsRevoked(authorization Authorization, required Permission, bucket
 }
 
 // findKeyBySecret scans the keys. It runs only for the requests that overlap a revocation.
-func (m *Map) findKeyBySecret(secretID uint64) *AccessKey {
+func (m *Map) findKeyBySecret(secretID uint64, job Job) *AccessKey {
+	if job != "" {
+		return m.findJobKey(secretID, job)
+	}
 	for index := range m.AccessKeys {
 		if key := &m.AccessKeys[index]; key.GetSecret().GetID(key.ID) == secretID || key.Previous != nil && key.Previous.GetID(key.ID) == secretID {
 			return key

@@ -33,6 +33,7 @@ func ComputeDelta(previous, next *Map) Delta {
 	}
 	delta.Buckets, delta.RemovedBuckets = diffSorted(previous.Buckets, next.Buckets, getBucketKey, isDeepEqual)
 	delta.AccessKeys, delta.RemovedAccessKeys = diffSorted(previous.AccessKeys, next.AccessKeys, getAccessKeyKey, isDeepEqual)
+	delta.Roles, delta.RemovedRoles = diffSorted(previous.Roles, next.Roles, getRoleKey, isDeepEqual)
 	delta.SealedLogs, delta.RemovedSealedLogs = diffSorted(previous.SealedLogs, next.SealedLogs, getIdentityKey, isEqual)
 	delta.FormerDisks, delta.RemovedFormerDisks = diffSorted(previous.FormerDisks, next.FormerDisks, getFormerDiskKey, isEqual)
 	delta.LogSeals, delta.RemovedLogSeals = diffSorted(previous.LogSeals, next.LogSeals, getLogSealKey, isEqual)
@@ -69,6 +70,7 @@ func (m *Map) ApplyDeltas(deltas Deltas) (*Map, error) {
 	next.StorageServers = patchSorted(m.StorageServers, deltas, getStorageServerKey, func(d *Delta) ([]StorageServer, []string) { return d.StorageServers, d.RemovedStorageServers })
 	next.Buckets = patchSorted(m.Buckets, deltas, getBucketKey, func(d *Delta) ([]Bucket, []BucketID) { return d.Buckets, d.RemovedBuckets })
 	next.AccessKeys = patchSorted(m.AccessKeys, deltas, getAccessKeyKey, func(d *Delta) ([]AccessKey, []string) { return d.AccessKeys, d.RemovedAccessKeys })
+	next.Roles = patchSorted(m.Roles, deltas, getRoleKey, func(d *Delta) ([]Role, []string) { return d.Roles, d.RemovedRoles })
 	next.SealedLogs = patchSorted(m.SealedLogs, deltas, getIdentityKey, func(d *Delta) ([]IncarnationID, []IncarnationID) { return d.SealedLogs, d.RemovedSealedLogs })
 	next.FormerDisks = patchSorted(m.FormerDisks, deltas, getFormerDiskKey, func(d *Delta) ([]FormerDisk, []DiskID) { return d.FormerDisks, d.RemovedFormerDisks })
 	next.LogSeals = patchSorted(m.LogSeals, deltas, getLogSealKey, func(d *Delta) ([]LogSeal, []IncarnationID) { return d.LogSeals, d.RemovedLogSeals })

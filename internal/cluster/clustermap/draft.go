@@ -34,7 +34,7 @@ func (d *Draft) IsChanged() bool {
 	return d.Controller != base.Controller || d.Planner != base.Planner || d.StorageFull != base.StorageFull || d.RequestAgeLimit != base.RequestAgeLimit ||
 		!isSameList(d.Members, base.Members) || !isSameList(d.Shards, base.Shards) ||
 		!isSameList(d.StorageServers, base.StorageServers) || d.Volumes != base.Volumes ||
-		!isSameList(d.Buckets, base.Buckets) || !isSameList(d.AccessKeys, base.AccessKeys) ||
+		!isSameList(d.Buckets, base.Buckets) || !isSameList(d.AccessKeys, base.AccessKeys) || !isSameList(d.Roles, base.Roles) ||
 		!isSameList(d.SealedLogs, base.SealedLogs) || !isSameList(d.DrainedNames, base.DrainedNames) ||
 		!isSameList(d.Outcomes, base.Outcomes)
 }
@@ -100,7 +100,7 @@ func (d *Draft) RemoveAccessKey(id string) {
 	removeSorted(&d.AccessKeys, d.base.AccessKeys, id, getAccessKeyKey)
 }
 
-// recordRevocation precedes each change of an access key or of public prefixes.
+// recordRevocation precedes each change of an access key, of a role or of public prefixes.
 func (d *Draft) recordRevocation(mayRevoke bool) {
 	if mayRevoke {
 		d.RevokedAt = d.Version

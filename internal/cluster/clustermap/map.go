@@ -81,6 +81,7 @@ type Map struct {
 	Buckets      []Bucket // Sorted by ID.
 	NextBucketID BucketID
 	AccessKeys   []AccessKey // Sorted by ID.
+	Roles        []Role      `msg:",omitempty"` // Sorted by Name.
 	// RevokedAt is the version of the last map that may have withdrawn a secret, a grant or a public prefix (R30).
 	RevokedAt Version `msg:",omitempty"`
 	// SealedLogs lists, in ascending order, the sealed incarnations whose logs are not deleted yet.
@@ -316,6 +317,7 @@ const (
 	RuleCreateOnly         WriteRuleKind = iota + 1 // No overwrite; only an administrator, expiry or eviction deletes.
 	RuleConditionalOnly                             // Every write and delete carries a condition.
 	RulePatchOrConditional                          // RuleConditionalOnly, but a patch needs no condition.
+	RuleContentAddressed                            // RuleCreateOnly, and the last segment of a key is the SHA-256 of its bytes (R41).
 )
 
 // WriteRule restricts writes to the keys that start with Prefix.
@@ -420,6 +422,8 @@ type Delta struct {
 	RemovedBuckets        []BucketID      `msg:",omitempty"`
 	AccessKeys            []AccessKey     `msg:",omitempty"`
 	RemovedAccessKeys     []string        `msg:",omitempty"`
+	Roles                 []Role          `msg:",omitempty"`
+	RemovedRoles          []string        `msg:",omitempty"`
 	SealedLogs            []IncarnationID `msg:",omitempty"`
 	RemovedSealedLogs     []IncarnationID `msg:",omitempty"`
 	DrainedNames          []string        `msg:",omitempty"`

@@ -943,8 +943,8 @@ func (z CreationID) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(43)
-	var zb0001Mask uint64 /* 43 bits */
+	zb0001Len := uint32(45)
+	var zb0001Mask uint64 /* 45 bits */
 	_ = zb0001Mask
 	if z.CreationID == 0 {
 		zb0001Len--
@@ -1034,65 +1034,73 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.SealedLogs == nil {
+	if z.Roles == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.RemovedSealedLogs == nil {
+	if z.RemovedRoles == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.DrainedNames == nil {
+	if z.SealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.RemovedDrainedNames == nil {
+	if z.RemovedSealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Outcomes == nil {
+	if z.DrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.RemovedOutcomes == nil {
+	if z.RemovedDrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Handoffs == nil {
+	if z.Outcomes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.RemovedHandoffs == nil {
+	if z.RemovedOutcomes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.LossAcceptedBelow == 0 {
+	if z.Handoffs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.LogSeals == nil {
+	if z.RemovedHandoffs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.RemovedLogSeals == nil {
+	if z.LossAcceptedBelow == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.FormerDisks == nil {
+	if z.LogSeals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.RemovedFormerDisks == nil {
+	if z.RemovedLogSeals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.RefusedTerms == nil {
+	if z.FormerDisks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.RemovedRefusedTerms == nil {
+	if z.RemovedFormerDisks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
+	}
+	if z.RefusedTerms == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000000
+	}
+	if z.RemovedRefusedTerms == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1291,136 +1299,156 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
-			// string "SealedLogs"
-			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
-			for za0012 := range z.SealedLogs {
-				o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0012]))
-			}
-		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
-			// string "RemovedSealedLogs"
-			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedSealedLogs)))
-			for za0013 := range z.RemovedSealedLogs {
-				o = msgp.AppendUint64(o, uint64(z.RemovedSealedLogs[za0013]))
-			}
-		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
-			// string "DrainedNames"
-			o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
-			for za0014 := range z.DrainedNames {
-				o = msgp.AppendString(o, z.DrainedNames[za0014])
-			}
-		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
-			// string "RemovedDrainedNames"
-			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedDrainedNames)))
-			for za0015 := range z.RemovedDrainedNames {
-				o = msgp.AppendString(o, z.RemovedDrainedNames[za0015])
-			}
-		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
-			// string "Outcomes"
-			o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
-			for za0016 := range z.Outcomes {
-				o, err = z.Outcomes[za0016].MarshalMsg(o)
+			// string "Roles"
+			o = append(o, 0xa5, 0x52, 0x6f, 0x6c, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Roles)))
+			for za0012 := range z.Roles {
+				o, err = z.Roles[za0012].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Outcomes", za0016)
+					err = msgp.WrapError(err, "Roles", za0012)
 					return
 				}
 			}
 		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "RemovedRoles"
+			o = append(o, 0xac, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x52, 0x6f, 0x6c, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedRoles)))
+			for za0013 := range z.RemovedRoles {
+				o = msgp.AppendString(o, z.RemovedRoles[za0013])
+			}
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "SealedLogs"
+			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
+			for za0014 := range z.SealedLogs {
+				o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0014]))
+			}
+		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+			// string "RemovedSealedLogs"
+			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedSealedLogs)))
+			for za0015 := range z.RemovedSealedLogs {
+				o = msgp.AppendUint64(o, uint64(z.RemovedSealedLogs[za0015]))
+			}
+		}
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+			// string "DrainedNames"
+			o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
+			for za0016 := range z.DrainedNames {
+				o = msgp.AppendString(o, z.DrainedNames[za0016])
+			}
+		}
 		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
-			// string "RemovedOutcomes"
-			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedOutcomes)))
-			for za0017 := range z.RemovedOutcomes {
-				o = msgp.AppendString(o, z.RemovedOutcomes[za0017])
+			// string "RemovedDrainedNames"
+			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedDrainedNames)))
+			for za0017 := range z.RemovedDrainedNames {
+				o = msgp.AppendString(o, z.RemovedDrainedNames[za0017])
 			}
 		}
 		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
-			// string "Handoffs"
-			o = append(o, 0xa8, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
-			for za0018 := range z.Handoffs {
-				o, err = z.Handoffs[za0018].MarshalMsg(o)
+			// string "Outcomes"
+			o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
+			for za0018 := range z.Outcomes {
+				o, err = z.Outcomes[za0018].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Handoffs", za0018)
+					err = msgp.WrapError(err, "Outcomes", za0018)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
-			// string "RemovedHandoffs"
-			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedHandoffs)))
-			for za0019 := range z.RemovedHandoffs {
-				o = msgp.AppendUint64(o, z.RemovedHandoffs[za0019])
+			// string "RemovedOutcomes"
+			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedOutcomes)))
+			for za0019 := range z.RemovedOutcomes {
+				o = msgp.AppendString(o, z.RemovedOutcomes[za0019])
 			}
 		}
 		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
-			// string "LossAcceptedBelow"
-			o = append(o, 0xb1, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x42, 0x65, 0x6c, 0x6f, 0x77)
-			o = msgp.AppendUint32(o, uint32(z.LossAcceptedBelow))
-		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
-			// string "LogSeals"
-			o = append(o, 0xa8, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.LogSeals)))
-			for za0020 := range z.LogSeals {
-				o, err = z.LogSeals[za0020].MarshalMsg(o)
+			// string "Handoffs"
+			o = append(o, 0xa8, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
+			for za0020 := range z.Handoffs {
+				o, err = z.Handoffs[za0020].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "LogSeals", za0020)
+					err = msgp.WrapError(err, "Handoffs", za0020)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
-			// string "RemovedLogSeals"
-			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedLogSeals)))
-			for za0021 := range z.RemovedLogSeals {
-				o = msgp.AppendUint64(o, uint64(z.RemovedLogSeals[za0021]))
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+			// string "RemovedHandoffs"
+			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedHandoffs)))
+			for za0021 := range z.RemovedHandoffs {
+				o = msgp.AppendUint64(o, z.RemovedHandoffs[za0021])
 			}
 		}
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+			// string "LossAcceptedBelow"
+			o = append(o, 0xb1, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x42, 0x65, 0x6c, 0x6f, 0x77)
+			o = msgp.AppendUint32(o, uint32(z.LossAcceptedBelow))
+		}
 		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
-			// string "FormerDisks"
-			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
-			for za0022 := range z.FormerDisks {
-				o, err = z.FormerDisks[za0022].MarshalMsg(o)
+			// string "LogSeals"
+			o = append(o, 0xa8, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.LogSeals)))
+			for za0022 := range z.LogSeals {
+				o, err = z.LogSeals[za0022].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "FormerDisks", za0022)
+					err = msgp.WrapError(err, "LogSeals", za0022)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
-			// string "RemovedFormerDisks"
-			o = append(o, 0xb2, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedFormerDisks)))
-			for za0023 := range z.RemovedFormerDisks {
-				o = msgp.AppendUint32(o, uint32(z.RemovedFormerDisks[za0023]))
+			// string "RemovedLogSeals"
+			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedLogSeals)))
+			for za0023 := range z.RemovedLogSeals {
+				o = msgp.AppendUint64(o, uint64(z.RemovedLogSeals[za0023]))
 			}
 		}
 		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
-			// string "RefusedTerms"
-			o = append(o, 0xac, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RefusedTerms)))
-			for za0024 := range z.RefusedTerms {
-				o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0024]))
+			// string "FormerDisks"
+			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
+			for za0024 := range z.FormerDisks {
+				o, err = z.FormerDisks[za0024].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerDisks", za0024)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+			// string "RemovedFormerDisks"
+			o = append(o, 0xb2, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedFormerDisks)))
+			for za0025 := range z.RemovedFormerDisks {
+				o = msgp.AppendUint32(o, uint32(z.RemovedFormerDisks[za0025]))
+			}
+		}
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+			// string "RefusedTerms"
+			o = append(o, 0xac, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RefusedTerms)))
+			for za0026 := range z.RefusedTerms {
+				o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0026]))
+			}
+		}
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "RemovedRefusedTerms"
 			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedRefusedTerms)))
-			for za0025 := range z.RemovedRefusedTerms {
-				o = msgp.AppendUint64(o, uint64(z.RemovedRefusedTerms[za0025]))
+			for za0027 := range z.RemovedRefusedTerms {
+				o = msgp.AppendUint64(o, uint64(z.RemovedRefusedTerms[za0027]))
 			}
 		}
 	}
@@ -1905,360 +1933,406 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "SealedLogs":
+		case "Roles":
 			var zb0031 uint32
 			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "SealedLogs")
+				err = msgp.WrapError(err, "Roles")
 				return
 			}
 			if zb0031 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealedLogs) >= int(zb0031) {
-				z.SealedLogs = (z.SealedLogs)[:zb0031]
+			if cap(z.Roles) >= int(zb0031) {
+				z.Roles = (z.Roles)[:zb0031]
 			} else {
-				z.SealedLogs = make([]IncarnationID, zb0031)
+				z.Roles = make([]Role, zb0031)
 			}
-			for za0012 := range z.SealedLogs {
-				{
-					var zb0032 uint64
-					zb0032, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "SealedLogs", za0012)
-						return
-					}
-					z.SealedLogs[za0012] = IncarnationID(zb0032)
+			for za0012 := range z.Roles {
+				bts, err = z.Roles[za0012].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Roles", za0012)
+					return
 				}
 			}
-		case "RemovedSealedLogs":
+		case "RemovedRoles":
+			var zb0032 uint32
+			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedRoles")
+				return
+			}
+			if zb0032 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedRoles) >= int(zb0032) {
+				z.RemovedRoles = (z.RemovedRoles)[:zb0032]
+			} else {
+				z.RemovedRoles = make([]string, zb0032)
+			}
+			for za0013 := range z.RemovedRoles {
+				z.RemovedRoles[za0013], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RemovedRoles", za0013)
+					return
+				}
+			}
+		case "SealedLogs":
 			var zb0033 uint32
 			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RemovedSealedLogs")
+				err = msgp.WrapError(err, "SealedLogs")
 				return
 			}
 			if zb0033 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedSealedLogs) >= int(zb0033) {
-				z.RemovedSealedLogs = (z.RemovedSealedLogs)[:zb0033]
+			if cap(z.SealedLogs) >= int(zb0033) {
+				z.SealedLogs = (z.SealedLogs)[:zb0033]
 			} else {
-				z.RemovedSealedLogs = make([]IncarnationID, zb0033)
+				z.SealedLogs = make([]IncarnationID, zb0033)
 			}
-			for za0013 := range z.RemovedSealedLogs {
+			for za0014 := range z.SealedLogs {
 				{
 					var zb0034 uint64
 					zb0034, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RemovedSealedLogs", za0013)
+						err = msgp.WrapError(err, "SealedLogs", za0014)
 						return
 					}
-					z.RemovedSealedLogs[za0013] = IncarnationID(zb0034)
+					z.SealedLogs[za0014] = IncarnationID(zb0034)
 				}
 			}
-		case "DrainedNames":
+		case "RemovedSealedLogs":
 			var zb0035 uint32
 			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "DrainedNames")
+				err = msgp.WrapError(err, "RemovedSealedLogs")
 				return
 			}
 			if zb0035 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DrainedNames) >= int(zb0035) {
-				z.DrainedNames = (z.DrainedNames)[:zb0035]
+			if cap(z.RemovedSealedLogs) >= int(zb0035) {
+				z.RemovedSealedLogs = (z.RemovedSealedLogs)[:zb0035]
 			} else {
-				z.DrainedNames = make([]string, zb0035)
+				z.RemovedSealedLogs = make([]IncarnationID, zb0035)
 			}
-			for za0014 := range z.DrainedNames {
-				z.DrainedNames[za0014], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "DrainedNames", za0014)
-					return
+			for za0015 := range z.RemovedSealedLogs {
+				{
+					var zb0036 uint64
+					zb0036, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RemovedSealedLogs", za0015)
+						return
+					}
+					z.RemovedSealedLogs[za0015] = IncarnationID(zb0036)
 				}
 			}
-		case "RemovedDrainedNames":
-			var zb0036 uint32
-			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RemovedDrainedNames")
-				return
-			}
-			if zb0036 > zaffed733limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.RemovedDrainedNames) >= int(zb0036) {
-				z.RemovedDrainedNames = (z.RemovedDrainedNames)[:zb0036]
-			} else {
-				z.RemovedDrainedNames = make([]string, zb0036)
-			}
-			for za0015 := range z.RemovedDrainedNames {
-				z.RemovedDrainedNames[za0015], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "RemovedDrainedNames", za0015)
-					return
-				}
-			}
-		case "Outcomes":
+		case "DrainedNames":
 			var zb0037 uint32
 			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Outcomes")
+				err = msgp.WrapError(err, "DrainedNames")
 				return
 			}
 			if zb0037 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Outcomes) >= int(zb0037) {
-				z.Outcomes = (z.Outcomes)[:zb0037]
+			if cap(z.DrainedNames) >= int(zb0037) {
+				z.DrainedNames = (z.DrainedNames)[:zb0037]
 			} else {
-				z.Outcomes = make([]Outcome, zb0037)
+				z.DrainedNames = make([]string, zb0037)
 			}
-			for za0016 := range z.Outcomes {
-				bts, err = z.Outcomes[za0016].UnmarshalMsg(bts)
+			for za0016 := range z.DrainedNames {
+				z.DrainedNames[za0016], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Outcomes", za0016)
+					err = msgp.WrapError(err, "DrainedNames", za0016)
 					return
 				}
 			}
-		case "RemovedOutcomes":
+		case "RemovedDrainedNames":
 			var zb0038 uint32
 			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RemovedOutcomes")
+				err = msgp.WrapError(err, "RemovedDrainedNames")
 				return
 			}
 			if zb0038 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedOutcomes) >= int(zb0038) {
-				z.RemovedOutcomes = (z.RemovedOutcomes)[:zb0038]
+			if cap(z.RemovedDrainedNames) >= int(zb0038) {
+				z.RemovedDrainedNames = (z.RemovedDrainedNames)[:zb0038]
 			} else {
-				z.RemovedOutcomes = make([]string, zb0038)
+				z.RemovedDrainedNames = make([]string, zb0038)
 			}
-			for za0017 := range z.RemovedOutcomes {
-				z.RemovedOutcomes[za0017], bts, err = msgp.ReadStringBytes(bts)
+			for za0017 := range z.RemovedDrainedNames {
+				z.RemovedDrainedNames[za0017], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RemovedOutcomes", za0017)
+					err = msgp.WrapError(err, "RemovedDrainedNames", za0017)
 					return
 				}
 			}
-		case "Handoffs":
+		case "Outcomes":
 			var zb0039 uint32
 			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Handoffs")
+				err = msgp.WrapError(err, "Outcomes")
 				return
 			}
 			if zb0039 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Handoffs) >= int(zb0039) {
-				z.Handoffs = (z.Handoffs)[:zb0039]
+			if cap(z.Outcomes) >= int(zb0039) {
+				z.Outcomes = (z.Outcomes)[:zb0039]
 			} else {
-				z.Handoffs = make([]Handoff, zb0039)
+				z.Outcomes = make([]Outcome, zb0039)
 			}
-			for za0018 := range z.Handoffs {
-				bts, err = z.Handoffs[za0018].UnmarshalMsg(bts)
+			for za0018 := range z.Outcomes {
+				bts, err = z.Outcomes[za0018].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Handoffs", za0018)
+					err = msgp.WrapError(err, "Outcomes", za0018)
 					return
 				}
 			}
-		case "RemovedHandoffs":
+		case "RemovedOutcomes":
 			var zb0040 uint32
 			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RemovedHandoffs")
+				err = msgp.WrapError(err, "RemovedOutcomes")
 				return
 			}
 			if zb0040 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedHandoffs) >= int(zb0040) {
-				z.RemovedHandoffs = (z.RemovedHandoffs)[:zb0040]
+			if cap(z.RemovedOutcomes) >= int(zb0040) {
+				z.RemovedOutcomes = (z.RemovedOutcomes)[:zb0040]
 			} else {
-				z.RemovedHandoffs = make([]uint64, zb0040)
+				z.RemovedOutcomes = make([]string, zb0040)
 			}
-			for za0019 := range z.RemovedHandoffs {
-				z.RemovedHandoffs[za0019], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0019 := range z.RemovedOutcomes {
+				z.RemovedOutcomes[za0019], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RemovedHandoffs", za0019)
+					err = msgp.WrapError(err, "RemovedOutcomes", za0019)
 					return
 				}
 			}
-		case "LossAcceptedBelow":
-			{
-				var zb0041 uint32
-				zb0041, bts, err = msgp.ReadUint32Bytes(bts)
+		case "Handoffs":
+			var zb0041 uint32
+			zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Handoffs")
+				return
+			}
+			if zb0041 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Handoffs) >= int(zb0041) {
+				z.Handoffs = (z.Handoffs)[:zb0041]
+			} else {
+				z.Handoffs = make([]Handoff, zb0041)
+			}
+			for za0020 := range z.Handoffs {
+				bts, err = z.Handoffs[za0020].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "LossAcceptedBelow")
+					err = msgp.WrapError(err, "Handoffs", za0020)
 					return
 				}
-				z.LossAcceptedBelow = VolumeID(zb0041)
 			}
-		case "LogSeals":
+		case "RemovedHandoffs":
 			var zb0042 uint32
 			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "LogSeals")
+				err = msgp.WrapError(err, "RemovedHandoffs")
 				return
 			}
 			if zb0042 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.LogSeals) >= int(zb0042) {
-				z.LogSeals = (z.LogSeals)[:zb0042]
+			if cap(z.RemovedHandoffs) >= int(zb0042) {
+				z.RemovedHandoffs = (z.RemovedHandoffs)[:zb0042]
 			} else {
-				z.LogSeals = make([]LogSeal, zb0042)
+				z.RemovedHandoffs = make([]uint64, zb0042)
 			}
-			for za0020 := range z.LogSeals {
-				bts, err = z.LogSeals[za0020].UnmarshalMsg(bts)
+			for za0021 := range z.RemovedHandoffs {
+				z.RemovedHandoffs[za0021], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "LogSeals", za0020)
+					err = msgp.WrapError(err, "RemovedHandoffs", za0021)
+					return
+				}
+			}
+		case "LossAcceptedBelow":
+			{
+				var zb0043 uint32
+				zb0043, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LossAcceptedBelow")
+					return
+				}
+				z.LossAcceptedBelow = VolumeID(zb0043)
+			}
+		case "LogSeals":
+			var zb0044 uint32
+			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LogSeals")
+				return
+			}
+			if zb0044 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.LogSeals) >= int(zb0044) {
+				z.LogSeals = (z.LogSeals)[:zb0044]
+			} else {
+				z.LogSeals = make([]LogSeal, zb0044)
+			}
+			for za0022 := range z.LogSeals {
+				bts, err = z.LogSeals[za0022].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LogSeals", za0022)
 					return
 				}
 			}
 		case "RemovedLogSeals":
-			var zb0043 uint32
-			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RemovedLogSeals")
-				return
-			}
-			if zb0043 > zaffed733limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.RemovedLogSeals) >= int(zb0043) {
-				z.RemovedLogSeals = (z.RemovedLogSeals)[:zb0043]
-			} else {
-				z.RemovedLogSeals = make([]IncarnationID, zb0043)
-			}
-			for za0021 := range z.RemovedLogSeals {
-				{
-					var zb0044 uint64
-					zb0044, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "RemovedLogSeals", za0021)
-						return
-					}
-					z.RemovedLogSeals[za0021] = IncarnationID(zb0044)
-				}
-			}
-		case "FormerDisks":
 			var zb0045 uint32
 			zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "FormerDisks")
+				err = msgp.WrapError(err, "RemovedLogSeals")
 				return
 			}
 			if zb0045 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.FormerDisks) >= int(zb0045) {
-				z.FormerDisks = (z.FormerDisks)[:zb0045]
+			if cap(z.RemovedLogSeals) >= int(zb0045) {
+				z.RemovedLogSeals = (z.RemovedLogSeals)[:zb0045]
 			} else {
-				z.FormerDisks = make([]FormerDisk, zb0045)
+				z.RemovedLogSeals = make([]IncarnationID, zb0045)
 			}
-			for za0022 := range z.FormerDisks {
-				bts, err = z.FormerDisks[za0022].UnmarshalMsg(bts)
+			for za0023 := range z.RemovedLogSeals {
+				{
+					var zb0046 uint64
+					zb0046, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RemovedLogSeals", za0023)
+						return
+					}
+					z.RemovedLogSeals[za0023] = IncarnationID(zb0046)
+				}
+			}
+		case "FormerDisks":
+			var zb0047 uint32
+			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerDisks")
+				return
+			}
+			if zb0047 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.FormerDisks) >= int(zb0047) {
+				z.FormerDisks = (z.FormerDisks)[:zb0047]
+			} else {
+				z.FormerDisks = make([]FormerDisk, zb0047)
+			}
+			for za0024 := range z.FormerDisks {
+				bts, err = z.FormerDisks[za0024].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "FormerDisks", za0022)
+					err = msgp.WrapError(err, "FormerDisks", za0024)
 					return
 				}
 			}
 		case "RemovedFormerDisks":
-			var zb0046 uint32
-			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RemovedFormerDisks")
-				return
-			}
-			if zb0046 > zaffed733limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.RemovedFormerDisks) >= int(zb0046) {
-				z.RemovedFormerDisks = (z.RemovedFormerDisks)[:zb0046]
-			} else {
-				z.RemovedFormerDisks = make([]DiskID, zb0046)
-			}
-			for za0023 := range z.RemovedFormerDisks {
-				{
-					var zb0047 uint32
-					zb0047, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "RemovedFormerDisks", za0023)
-						return
-					}
-					z.RemovedFormerDisks[za0023] = DiskID(zb0047)
-				}
-			}
-		case "RefusedTerms":
 			var zb0048 uint32
 			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RefusedTerms")
+				err = msgp.WrapError(err, "RemovedFormerDisks")
 				return
 			}
 			if zb0048 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RefusedTerms) >= int(zb0048) {
-				z.RefusedTerms = (z.RefusedTerms)[:zb0048]
+			if cap(z.RemovedFormerDisks) >= int(zb0048) {
+				z.RemovedFormerDisks = (z.RemovedFormerDisks)[:zb0048]
 			} else {
-				z.RefusedTerms = make([]TermID, zb0048)
+				z.RemovedFormerDisks = make([]DiskID, zb0048)
 			}
-			for za0024 := range z.RefusedTerms {
+			for za0025 := range z.RemovedFormerDisks {
 				{
-					var zb0049 uint64
-					zb0049, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0049 uint32
+					zb0049, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RefusedTerms", za0024)
+						err = msgp.WrapError(err, "RemovedFormerDisks", za0025)
 						return
 					}
-					z.RefusedTerms[za0024] = TermID(zb0049)
+					z.RemovedFormerDisks[za0025] = DiskID(zb0049)
 				}
 			}
-		case "RemovedRefusedTerms":
+		case "RefusedTerms":
 			var zb0050 uint32
 			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RemovedRefusedTerms")
+				err = msgp.WrapError(err, "RefusedTerms")
 				return
 			}
 			if zb0050 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedRefusedTerms) >= int(zb0050) {
-				z.RemovedRefusedTerms = (z.RemovedRefusedTerms)[:zb0050]
+			if cap(z.RefusedTerms) >= int(zb0050) {
+				z.RefusedTerms = (z.RefusedTerms)[:zb0050]
 			} else {
-				z.RemovedRefusedTerms = make([]TermID, zb0050)
+				z.RefusedTerms = make([]TermID, zb0050)
 			}
-			for za0025 := range z.RemovedRefusedTerms {
+			for za0026 := range z.RefusedTerms {
 				{
 					var zb0051 uint64
 					zb0051, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RemovedRefusedTerms", za0025)
+						err = msgp.WrapError(err, "RefusedTerms", za0026)
 						return
 					}
-					z.RemovedRefusedTerms[za0025] = TermID(zb0051)
+					z.RefusedTerms[za0026] = TermID(zb0051)
+				}
+			}
+		case "RemovedRefusedTerms":
+			var zb0052 uint32
+			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedRefusedTerms")
+				return
+			}
+			if zb0052 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedRefusedTerms) >= int(zb0052) {
+				z.RemovedRefusedTerms = (z.RemovedRefusedTerms)[:zb0052]
+			} else {
+				z.RemovedRefusedTerms = make([]TermID, zb0052)
+			}
+			for za0027 := range z.RemovedRefusedTerms {
+				{
+					var zb0053 uint64
+					zb0053, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RemovedRefusedTerms", za0027)
+						return
+					}
+					z.RemovedRefusedTerms[za0027] = TermID(zb0053)
 				}
 			}
 		default:
@@ -2307,33 +2381,41 @@ func (z *Delta) Msgsize() (s int) {
 	for za0011 := range z.RemovedAccessKeys {
 		s += msgp.StringPrefixSize + len(z.RemovedAccessKeys[za0011])
 	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0012 := range z.Roles {
+		s += z.Roles[za0012].Msgsize()
+	}
+	s += 13 + msgp.ArrayHeaderSize
+	for za0013 := range z.RemovedRoles {
+		s += msgp.StringPrefixSize + len(z.RemovedRoles[za0013])
+	}
 	s += 11 + msgp.ArrayHeaderSize + (len(z.SealedLogs) * (msgp.Uint64Size)) + 18 + msgp.ArrayHeaderSize + (len(z.RemovedSealedLogs) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize
-	for za0014 := range z.DrainedNames {
-		s += msgp.StringPrefixSize + len(z.DrainedNames[za0014])
+	for za0016 := range z.DrainedNames {
+		s += msgp.StringPrefixSize + len(z.DrainedNames[za0016])
 	}
 	s += 20 + msgp.ArrayHeaderSize
-	for za0015 := range z.RemovedDrainedNames {
-		s += msgp.StringPrefixSize + len(z.RemovedDrainedNames[za0015])
+	for za0017 := range z.RemovedDrainedNames {
+		s += msgp.StringPrefixSize + len(z.RemovedDrainedNames[za0017])
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0016 := range z.Outcomes {
-		s += z.Outcomes[za0016].Msgsize()
+	for za0018 := range z.Outcomes {
+		s += z.Outcomes[za0018].Msgsize()
 	}
 	s += 16 + msgp.ArrayHeaderSize
-	for za0017 := range z.RemovedOutcomes {
-		s += msgp.StringPrefixSize + len(z.RemovedOutcomes[za0017])
+	for za0019 := range z.RemovedOutcomes {
+		s += msgp.StringPrefixSize + len(z.RemovedOutcomes[za0019])
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0018 := range z.Handoffs {
-		s += z.Handoffs[za0018].Msgsize()
+	for za0020 := range z.Handoffs {
+		s += z.Handoffs[za0020].Msgsize()
 	}
 	s += 16 + msgp.ArrayHeaderSize + (len(z.RemovedHandoffs) * (msgp.Uint64Size)) + 18 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize
-	for za0020 := range z.LogSeals {
-		s += z.LogSeals[za0020].Msgsize()
+	for za0022 := range z.LogSeals {
+		s += z.LogSeals[za0022].Msgsize()
 	}
 	s += 16 + msgp.ArrayHeaderSize + (len(z.RemovedLogSeals) * (msgp.Uint64Size)) + 12 + msgp.ArrayHeaderSize
-	for za0022 := range z.FormerDisks {
-		s += z.FormerDisks[za0022].Msgsize()
+	for za0024 := range z.FormerDisks {
+		s += z.FormerDisks[za0024].Msgsize()
 	}
 	s += 19 + msgp.ArrayHeaderSize + (len(z.RemovedFormerDisks) * (msgp.Uint32Size)) + 13 + msgp.ArrayHeaderSize + (len(z.RefusedTerms) * (msgp.Uint64Size)) + 20 + msgp.ArrayHeaderSize + (len(z.RemovedRefusedTerms) * (msgp.Uint64Size))
 	return
@@ -3055,36 +3137,40 @@ func (z LogSeal) Msgsize() (s int) {
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Planner == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.RevokedAt == 0 {
+	if z.Roles == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Handoffs == nil {
+	if z.RevokedAt == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x40000
 	}
-	if z.Terms == nil {
+	if z.Handoffs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.LossAcceptedAt == 0 {
+	if z.Terms == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000
+		zb0001Mask |= 0x800000
 	}
-	if z.LossAcceptedBelow == 0 {
+	if z.LossAcceptedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
+	if z.LossAcceptedBelow == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
+	}
 	if z.FormerDisks == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3184,6 +3270,18 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Roles"
+			o = append(o, 0xa5, 0x52, 0x6f, 0x6c, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Roles)))
+			for za0006 := range z.Roles {
+				o, err = z.Roles[za0006].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Roles", za0006)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "RevokedAt"
 			o = append(o, 0xa9, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.RevokedAt))
@@ -3191,45 +3289,45 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "SealedLogs"
 		o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
-		for za0006 := range z.SealedLogs {
-			o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0006]))
+		for za0007 := range z.SealedLogs {
+			o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0007]))
 		}
 		// string "DrainedNames"
 		o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
-		for za0007 := range z.DrainedNames {
-			o = msgp.AppendString(o, z.DrainedNames[za0007])
+		for za0008 := range z.DrainedNames {
+			o = msgp.AppendString(o, z.DrainedNames[za0008])
 		}
 		// string "Outcomes"
 		o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
-		for za0008 := range z.Outcomes {
-			o, err = z.Outcomes[za0008].MarshalMsg(o)
+		for za0009 := range z.Outcomes {
+			o, err = z.Outcomes[za0009].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Outcomes", za0008)
+				err = msgp.WrapError(err, "Outcomes", za0009)
 				return
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Handoffs"
 			o = append(o, 0xa8, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
-			for za0009 := range z.Handoffs {
-				o, err = z.Handoffs[za0009].MarshalMsg(o)
+			for za0010 := range z.Handoffs {
+				o, err = z.Handoffs[za0010].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Handoffs", za0009)
+					err = msgp.WrapError(err, "Handoffs", za0010)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Terms"
 			o = append(o, 0xa5, 0x54, 0x65, 0x72, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
-			for za0010 := range z.Terms {
-				o, err = z.Terms[za0010].MarshalMsg(o)
+			for za0011 := range z.Terms {
+				o, err = z.Terms[za0011].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Terms", za0010)
+					err = msgp.WrapError(err, "Terms", za0011)
 					return
 				}
 			}
@@ -3237,15 +3335,15 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "RefusedTerms"
 		o = append(o, 0xac, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.RefusedTerms)))
-		for za0011 := range z.RefusedTerms {
-			o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0011]))
+		for za0012 := range z.RefusedTerms {
+			o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0012]))
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "LossAcceptedAt"
 			o = append(o, 0xae, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.LossAcceptedAt))
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "LossAcceptedBelow"
 			o = append(o, 0xb1, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x42, 0x65, 0x6c, 0x6f, 0x77)
 			o = msgp.AppendUint32(o, uint32(z.LossAcceptedBelow))
@@ -3253,21 +3351,21 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "LogSeals"
 		o = append(o, 0xa8, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.LogSeals)))
-		for za0012 := range z.LogSeals {
-			o, err = z.LogSeals[za0012].MarshalMsg(o)
+		for za0013 := range z.LogSeals {
+			o, err = z.LogSeals[za0013].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "LogSeals", za0012)
+				err = msgp.WrapError(err, "LogSeals", za0013)
 				return
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "FormerDisks"
 			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
-			for za0013 := range z.FormerDisks {
-				o, err = z.FormerDisks[za0013].MarshalMsg(o)
+			for za0014 := range z.FormerDisks {
+				o, err = z.FormerDisks[za0014].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "FormerDisks", za0013)
+					err = msgp.WrapError(err, "FormerDisks", za0014)
 					return
 				}
 			}
@@ -3517,225 +3615,248 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Roles":
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roles")
+				return
+			}
+			if zb0015 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Roles) >= int(zb0015) {
+				z.Roles = (z.Roles)[:zb0015]
+			} else {
+				z.Roles = make([]Role, zb0015)
+			}
+			for za0006 := range z.Roles {
+				bts, err = z.Roles[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Roles", za0006)
+					return
+				}
+			}
 		case "RevokedAt":
 			{
-				var zb0015 uint64
-				zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0016 uint64
+				zb0016, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RevokedAt")
 					return
 				}
-				z.RevokedAt = Version(zb0015)
+				z.RevokedAt = Version(zb0016)
 			}
 		case "SealedLogs":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SealedLogs")
 				return
 			}
-			if zb0016 > zaffed733limitArrays {
+			if zb0017 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealedLogs) >= int(zb0016) {
-				z.SealedLogs = (z.SealedLogs)[:zb0016]
+			if cap(z.SealedLogs) >= int(zb0017) {
+				z.SealedLogs = (z.SealedLogs)[:zb0017]
 			} else {
-				z.SealedLogs = make([]IncarnationID, zb0016)
+				z.SealedLogs = make([]IncarnationID, zb0017)
 			}
-			for za0006 := range z.SealedLogs {
+			for za0007 := range z.SealedLogs {
 				{
-					var zb0017 uint64
-					zb0017, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0018 uint64
+					zb0018, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "SealedLogs", za0006)
+						err = msgp.WrapError(err, "SealedLogs", za0007)
 						return
 					}
-					z.SealedLogs[za0006] = IncarnationID(zb0017)
+					z.SealedLogs[za0007] = IncarnationID(zb0018)
 				}
 			}
 		case "DrainedNames":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "DrainedNames")
-				return
-			}
-			if zb0018 > zaffed733limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.DrainedNames) >= int(zb0018) {
-				z.DrainedNames = (z.DrainedNames)[:zb0018]
-			} else {
-				z.DrainedNames = make([]string, zb0018)
-			}
-			for za0007 := range z.DrainedNames {
-				z.DrainedNames[za0007], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "DrainedNames", za0007)
-					return
-				}
-			}
-		case "Outcomes":
 			var zb0019 uint32
 			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Outcomes")
+				err = msgp.WrapError(err, "DrainedNames")
 				return
 			}
 			if zb0019 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Outcomes) >= int(zb0019) {
-				z.Outcomes = (z.Outcomes)[:zb0019]
+			if cap(z.DrainedNames) >= int(zb0019) {
+				z.DrainedNames = (z.DrainedNames)[:zb0019]
 			} else {
-				z.Outcomes = make([]Outcome, zb0019)
+				z.DrainedNames = make([]string, zb0019)
 			}
-			for za0008 := range z.Outcomes {
-				bts, err = z.Outcomes[za0008].UnmarshalMsg(bts)
+			for za0008 := range z.DrainedNames {
+				z.DrainedNames[za0008], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Outcomes", za0008)
+					err = msgp.WrapError(err, "DrainedNames", za0008)
 					return
 				}
 			}
-		case "Handoffs":
+		case "Outcomes":
 			var zb0020 uint32
 			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Handoffs")
+				err = msgp.WrapError(err, "Outcomes")
 				return
 			}
 			if zb0020 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Handoffs) >= int(zb0020) {
-				z.Handoffs = (z.Handoffs)[:zb0020]
+			if cap(z.Outcomes) >= int(zb0020) {
+				z.Outcomes = (z.Outcomes)[:zb0020]
 			} else {
-				z.Handoffs = make([]Handoff, zb0020)
+				z.Outcomes = make([]Outcome, zb0020)
 			}
-			for za0009 := range z.Handoffs {
-				bts, err = z.Handoffs[za0009].UnmarshalMsg(bts)
+			for za0009 := range z.Outcomes {
+				bts, err = z.Outcomes[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Handoffs", za0009)
+					err = msgp.WrapError(err, "Outcomes", za0009)
 					return
 				}
 			}
-		case "Terms":
+		case "Handoffs":
 			var zb0021 uint32
 			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Terms")
+				err = msgp.WrapError(err, "Handoffs")
 				return
 			}
 			if zb0021 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Terms) >= int(zb0021) {
-				z.Terms = (z.Terms)[:zb0021]
+			if cap(z.Handoffs) >= int(zb0021) {
+				z.Handoffs = (z.Handoffs)[:zb0021]
 			} else {
-				z.Terms = make([]Term, zb0021)
+				z.Handoffs = make([]Handoff, zb0021)
 			}
-			for za0010 := range z.Terms {
-				bts, err = z.Terms[za0010].UnmarshalMsg(bts)
+			for za0010 := range z.Handoffs {
+				bts, err = z.Handoffs[za0010].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Terms", za0010)
+					err = msgp.WrapError(err, "Handoffs", za0010)
 					return
 				}
 			}
-		case "RefusedTerms":
+		case "Terms":
 			var zb0022 uint32
 			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RefusedTerms")
+				err = msgp.WrapError(err, "Terms")
 				return
 			}
 			if zb0022 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RefusedTerms) >= int(zb0022) {
-				z.RefusedTerms = (z.RefusedTerms)[:zb0022]
+			if cap(z.Terms) >= int(zb0022) {
+				z.Terms = (z.Terms)[:zb0022]
 			} else {
-				z.RefusedTerms = make([]TermID, zb0022)
+				z.Terms = make([]Term, zb0022)
 			}
-			for za0011 := range z.RefusedTerms {
+			for za0011 := range z.Terms {
+				bts, err = z.Terms[za0011].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Terms", za0011)
+					return
+				}
+			}
+		case "RefusedTerms":
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RefusedTerms")
+				return
+			}
+			if zb0023 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RefusedTerms) >= int(zb0023) {
+				z.RefusedTerms = (z.RefusedTerms)[:zb0023]
+			} else {
+				z.RefusedTerms = make([]TermID, zb0023)
+			}
+			for za0012 := range z.RefusedTerms {
 				{
-					var zb0023 uint64
-					zb0023, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0024 uint64
+					zb0024, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RefusedTerms", za0011)
+						err = msgp.WrapError(err, "RefusedTerms", za0012)
 						return
 					}
-					z.RefusedTerms[za0011] = TermID(zb0023)
+					z.RefusedTerms[za0012] = TermID(zb0024)
 				}
 			}
 		case "LossAcceptedAt":
 			{
-				var zb0024 uint64
-				zb0024, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0025 uint64
+				zb0025, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LossAcceptedAt")
 					return
 				}
-				z.LossAcceptedAt = Version(zb0024)
+				z.LossAcceptedAt = Version(zb0025)
 			}
 		case "LossAcceptedBelow":
 			{
-				var zb0025 uint32
-				zb0025, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0026 uint32
+				zb0026, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LossAcceptedBelow")
 					return
 				}
-				z.LossAcceptedBelow = VolumeID(zb0025)
+				z.LossAcceptedBelow = VolumeID(zb0026)
 			}
 		case "LogSeals":
-			var zb0026 uint32
-			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LogSeals")
-				return
-			}
-			if zb0026 > zaffed733limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.LogSeals) >= int(zb0026) {
-				z.LogSeals = (z.LogSeals)[:zb0026]
-			} else {
-				z.LogSeals = make([]LogSeal, zb0026)
-			}
-			for za0012 := range z.LogSeals {
-				bts, err = z.LogSeals[za0012].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "LogSeals", za0012)
-					return
-				}
-			}
-		case "FormerDisks":
 			var zb0027 uint32
 			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "FormerDisks")
+				err = msgp.WrapError(err, "LogSeals")
 				return
 			}
 			if zb0027 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.FormerDisks) >= int(zb0027) {
-				z.FormerDisks = (z.FormerDisks)[:zb0027]
+			if cap(z.LogSeals) >= int(zb0027) {
+				z.LogSeals = (z.LogSeals)[:zb0027]
 			} else {
-				z.FormerDisks = make([]FormerDisk, zb0027)
+				z.LogSeals = make([]LogSeal, zb0027)
 			}
-			for za0013 := range z.FormerDisks {
-				bts, err = z.FormerDisks[za0013].UnmarshalMsg(bts)
+			for za0013 := range z.LogSeals {
+				bts, err = z.LogSeals[za0013].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "FormerDisks", za0013)
+					err = msgp.WrapError(err, "LogSeals", za0013)
+					return
+				}
+			}
+		case "FormerDisks":
+			var zb0028 uint32
+			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerDisks")
+				return
+			}
+			if zb0028 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.FormerDisks) >= int(zb0028) {
+				z.FormerDisks = (z.FormerDisks)[:zb0028]
+			} else {
+				z.FormerDisks = make([]FormerDisk, zb0028)
+			}
+			for za0014 := range z.FormerDisks {
+				bts, err = z.FormerDisks[za0014].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerDisks", za0014)
 					return
 				}
 			}
@@ -3773,29 +3894,33 @@ func (z *Map) Msgsize() (s int) {
 	for za0005 := range z.AccessKeys {
 		s += z.AccessKeys[za0005].Msgsize()
 	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0006 := range z.Roles {
+		s += z.Roles[za0006].Msgsize()
+	}
 	s += 10 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize + (len(z.SealedLogs) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize
-	for za0007 := range z.DrainedNames {
-		s += msgp.StringPrefixSize + len(z.DrainedNames[za0007])
+	for za0008 := range z.DrainedNames {
+		s += msgp.StringPrefixSize + len(z.DrainedNames[za0008])
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0008 := range z.Outcomes {
-		s += z.Outcomes[za0008].Msgsize()
+	for za0009 := range z.Outcomes {
+		s += z.Outcomes[za0009].Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0009 := range z.Handoffs {
-		s += z.Handoffs[za0009].Msgsize()
+	for za0010 := range z.Handoffs {
+		s += z.Handoffs[za0010].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0010 := range z.Terms {
-		s += z.Terms[za0010].Msgsize()
+	for za0011 := range z.Terms {
+		s += z.Terms[za0011].Msgsize()
 	}
 	s += 13 + msgp.ArrayHeaderSize + (len(z.RefusedTerms) * (msgp.Uint64Size)) + 15 + msgp.Uint64Size + 18 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize
-	for za0012 := range z.LogSeals {
-		s += z.LogSeals[za0012].Msgsize()
+	for za0013 := range z.LogSeals {
+		s += z.LogSeals[za0013].Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0013 := range z.FormerDisks {
-		s += z.FormerDisks[za0013].Msgsize()
+	for za0014 := range z.FormerDisks {
+		s += z.FormerDisks[za0014].Msgsize()
 	}
 	return
 }

@@ -12,7 +12,9 @@ type Entry struct {
 	Time     time.Time
 	Duration time.Duration
 	// KeyID is empty unless it names an existing access key, since a client may send its secret as the ID.
-	KeyID, Authentication     string
+	KeyID, Authentication string
+	// Job is set if KeyID names a role.
+	Job                       string
 	Address                   string
 	ForwardedFor              []byte
 	Operation, Bucket, Key    string
@@ -33,6 +35,7 @@ const maxValueBytes = 3200
 func (e *Entry) AppendLine(line []byte) []byte {
 	line = e.Time.UTC().Truncate(time.Microsecond).AppendFormat(append(line, `{"time":"`...), time.RFC3339Nano)
 	line = appendText(append(line, '"'), `,"key_id":"`, e.KeyID)
+	line = appendText(line, `,"job":"`, e.Job)
 	line = appendText(line, `,"authentication":"`, e.Authentication)
 	line = appendText(line, `,"address":"`, e.Address)
 	line = appendText(line, `,"forwarded_for":"`, e.ForwardedFor)

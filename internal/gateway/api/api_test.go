@@ -130,7 +130,7 @@ func listOperations(name object.Name) map[string]func(*api.Request) error {
 func TestEveryOperationAuthorizesItself(t *testing.T) {
 	service, _ := newService()
 	operations := listOperations(forbidden)
-	otherMethods := []string{"AdmitMemory", "Authenticate", "AuthenticatePassword", "Authorize", "AuthorizeChange", "GetClaimedKeyID", "GetPrincipal",
+	otherMethods := []string{"AdmitMemory", "Authenticate", "AuthenticatePassword", "Authorize", "AuthorizeChange", "GetClaimedSender", "GetPrincipal",
 		"ListBuckets"}
 	for method := range reflect.TypeFor[*api.Request]().Methods() {
 		if slices.Contains(otherMethods, method.Name) {
@@ -200,7 +200,8 @@ func TestFailedAuthenticationLeavesTheRequestAnonymous(t *testing.T) {
 	store.key.ExpiresAt = 1
 	require.ErrorAs(t, request.AuthenticatePassword([]byte("team"), password, time.Now()), new(*api.ExpiredKeyError))
 	require.True(t, request.GetPrincipal().IsAnonymous())
-	require.Equal(t, "team", request.GetClaimedKeyID())
+	claimedID, _ := request.GetClaimedSender()
+	require.Equal(t, "team", claimedID)
 }
 
 func TestSmallRequestsAllocateNothing(t *testing.T) {
@@ -210,7 +211,7 @@ func TestSmallRequestsAllocateNothing(t *testing.T) {
 	var failures [6]error
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		request = service.NewRequest()
-		failures[0] = request.Authenticate(id, now, func(api.Secret) bool { return true })
+		failures[0] = request.Authenticate(id, nil, now, func(api.Secret) bool { return true })
 		_, failures[1] = request.AuthorizeChange(clustermap.PermitWrite, granted)
 		failures[2] = request.AdmitMemory(admission.KindSmall, admission.KindLarge)
 		failures[3] = request.Memory.Grow(admission.RequestBytes)

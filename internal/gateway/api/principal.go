@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
@@ -8,6 +9,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway/accesskey"
+	"tenure/internal/gateway/session"
 )
 
 // Errors of authentication.
@@ -27,6 +29,8 @@ func (e *ExpiredKeyError) Error() string {
 type Principal struct {
 	// key has the identity and the grants.
 	key *clustermap.AccessKey
+	// session is set for a job.
+	session *jobSession
 	// authorization lets the process that decides a request detect a later revocation (R30).
 	authorization clustermap.Authorization
 }
@@ -43,6 +47,14 @@ func (p Principal) GetID() string {
 	return p.key.ID
 }
 
+// GetSession returns the session of a job, whose GetID names its role, or else nil. The caller must not change it.
+func (p Principal) GetSession() *session.Session {
+	if p.session == nil {
+		return nil
+	}
+	return p.session.Session
+}
+
 // HasGrant reports whether the sender has the required permission on key in bucket by itself, without a public prefix.
 func (p Principal) HasGrant(required clustermap.Permission, bucket, key string) bool {
 	return p.key != nil && p.key.Permits(required, bucket, key)
@@ -53,6 +65,8 @@ type Secret struct {
 	service *Service
 	key     *clustermap.AccessKey
 	stored  clustermap.Secret
+	// session replaces the other fields for a job, whose access key ID has one secret.
+	session *jobSession
 }
 
 // GetSalt returns bytes that differ between the secrets of one access key ID, so that they can key a cache.
@@ -60,6 +74,9 @@ func (s Secret) GetSalt() []byte { return s.stored.Salt }
 
 // Resolve returns the text that the sender has. It fails for a secret that was imported under another cluster secret.
 func (s Secret) Resolve() (string, error) {
+	if s.session != nil {
+		return s.session.secret, nil
+	}
 	if s.key == &s.service.rootKey {
 		return s.service.options.RootSecretKey, nil
 	}
@@ -68,7 +85,11 @@ func (s Secret) Resolve() (string, error) {
 
 // Authenticate makes the access key id the principal of r, if isProved accepts one of the secrets that are valid at now.
 // Otherwise it returns ErrUnknownKey, ErrWrongSecret, an ExpiredKeyError, or a retryable error. Call it at most once.
-func (r *Request) Authenticate(id []byte, now time.Time, isProved func(Secret) bool) (err error) {
+// With the id and the sessionToken of a job, it may also return session.ErrInvalidToken, ErrSessionRevoked or an ExpiredSessionError.
+func (r *Request) Authenticate(id, sessionToken []byte, now time.Time, isProved func(Secret) bool) (err error) {
+	if len(sessionToken) > 0 && session.IsSessionID(id) {
+		return r.authenticateSession(id, sessionToken, now, isProved)
+	}
 	s := r.service
 	key, version := &s.rootKey, clustermap.Version(0)
 	if len(id) == 0 || string(id) != key.ID || s.options.RootSecretKey == "" {
@@ -79,11 +100,11 @@ func (r *Request) Authenticate(id []byte, now time.Time, isProved func(Secret) b
 			return ErrUnknownKey
 		}
 		r.claimedKeyID = key.ID
-		if secret := (Secret{s, key, key.GetSecret()}); isProved(secret) {
+		if secret := (Secret{service: s, key: key, stored: key.GetSecret()}); isProved(secret) {
 			return r.acceptSecret(secret, version, now)
 		}
-		if previous := key.FindPreviousSecret(now.UnixMilli()); previous != nil && isProved(Secret{s, key, *previous}) {
-			return r.acceptSecret(Secret{s, key, *previous}, version, now)
+		if previous := key.FindPreviousSecret(now.UnixMilli()); previous != nil && isProved(Secret{service: s, key: key, stored: *previous}) {
+			return r.acceptSecret(Secret{service: s, key: key, stored: *previous}, version, now)
 		}
 		if isFresh {
 			return ErrWrongSecret
@@ -94,9 +115,13 @@ func (r *Request) Authenticate(id []byte, now time.Time, isProved func(Secret) b
 	return err
 }
 
-// AuthenticatePassword is Authenticate for a sender that transmits its secret.
+// AuthenticatePassword is Authenticate for a sender that transmits its secret. The password of a job is session.Credentials.GetPassword.
 func (r *Request) AuthenticatePassword(id, password []byte, now time.Time) error {
-	return r.Authenticate(id, now, func(secret Secret) bool {
+	var sessionToken []byte
+	if session.IsSessionID(id) {
+		password, sessionToken, _ = bytes.Cut(password, []byte(":"))
+	}
+	return r.Authenticate(id, sessionToken, now, func(secret Secret) bool {
 		text, err := secret.Resolve()
 		// Digests have equal lengths, so the comparison's duration reveals nothing.
 		actual, expected := sha256.Sum256(password), sha256.Sum256([]byte(text))

@@ -48,9 +48,10 @@ type Request struct {
 	Client object.Client
 	Memory admission.Reservation
 
-	service      *Service
-	principal    Principal
-	claimedKeyID string
+	service        *Service
+	principal      Principal
+	claimedKeyID   string
+	claimedSession *jobSession
 	// decision is the latest result of decidePermission.
 	decision decision
 }
@@ -71,8 +72,17 @@ func (s *Service) NewRequest() Request { return Request{service: s, Memory: s.me
 // GetPrincipal returns the sender.
 func (r *Request) GetPrincipal() Principal { return r.principal }
 
-// GetClaimedKeyID returns the existing access key that the request names, even if its authentication has failed, or else "".
-func (r *Request) GetClaimedKeyID() string { return r.claimedKeyID }
+// GetClaimedSender returns the existing access key, or the role and the job, that the request names, even if its authentication has failed.
+func (r *Request) GetClaimedSender() (id, jobName string) {
+	switch claimed := r.claimedSession; {
+	case claimed == nil:
+		return r.claimedKeyID, ""
+	case claimed.key != nil:
+		return claimed.key.ID, claimed.Job.GetName()
+	default:
+		return (&clustermap.Role{Name: claimed.RoleName}).GetPrincipalID(), claimed.Job.GetName()
+	}
+}
 
 // AdmitMemory attributes r.Memory to the principal, as admission.Reservation.IdentifySender describes.
 func (r *Request) AdmitMemory(smallKind, largeKind admission.Kind) error {
@@ -137,6 +147,9 @@ func (r *Request) authorizeCaller(caller *object.Caller, required clustermap.Per
 		*caller = object.Caller{
 			AccessKeyID: r.principal.GetID(), Administrator: r.principal.key.Administrator, Authorization: r.principal.authorization,
 			IdempotencyKey: r.ID, ArrivedAt: max(r.ArrivedAt, 1), Denial: denial,
+		}
+		if job := r.principal.session; job != nil {
+			caller.JobID = job.jobID
 		}
 	}
 	return err

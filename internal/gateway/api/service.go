@@ -18,6 +18,8 @@
 package api
 
 import (
+	"sync"
+
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway/admission"
 	"tenure/internal/object"
@@ -45,13 +47,16 @@ type Service struct {
 	options Options
 	rootKey clustermap.AccessKey
 	memory  *admission.Budget
+	// getSessionCache allocates the cache when the first job sends a request.
+	getSessionCache func() *sessionCache
 }
 
 // NewService returns a Service. store must wait only through runtime.
 func NewService(store Store, runtime sched.Runtime, options Options) *Service {
 	return &Service{
 		store: store, runtime: runtime, options: options, memory: admission.NewBudget(runtime, options.MaxBufferedBytes),
-		rootKey: clustermap.AccessKey{ID: options.RootAccessKeyID, Administrator: true},
+		rootKey:         clustermap.AccessKey{ID: options.RootAccessKeyID, Administrator: true},
+		getSessionCache: sync.OnceValue(func() *sessionCache { return new(sessionCache) }),
 	}
 }
 

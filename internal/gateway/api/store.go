@@ -23,6 +23,9 @@ type accessStore interface {
 	FindAccessKey(id []byte) (*clustermap.AccessKey, clustermap.Version, error)
 	// ReloadAccessKey is FindAccessKey with every change that was acknowledged before the call.
 	ReloadAccessKey(id string) (*clustermap.AccessKey, clustermap.Version, error)
+	// FindRole and ReloadRole are their counterparts for a role. Successive maps return the same pointer while no role changes.
+	FindRole(name string) (*clustermap.Role, clustermap.Version, error)
+	ReloadRole(name string) (*clustermap.Role, clustermap.Version, error)
 	// FindPublicPrefix returns the version of a map that lets anyone read name, or 0 if name is not public or its bucket does not exist.
 	FindPublicPrefix(name object.Name) (clustermap.Version, error)
 	// IsRevoked uses a map that is at least as new as every earlier result of GetBucket and ListBuckets.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"tenure/internal/gateway/api"
+	"tenure/internal/gateway/session"
 	"tenure/internal/gateway/sigv4"
 )
 
@@ -24,12 +25,15 @@ const (
 )
 
 var (
-	errAnonymous     = newError(403, "AccessDenied", "The request has no credentials. Only GET and HEAD of an object under a public prefix need none.")
-	errChallenge     = newChallenge(errAnonymous.message)
-	errBasicMismatch = newChallenge("The user name and password are not an access key's ID and secret.")
-	errTokenMismatch = newChallenge("The token is not an access key's ID and secret, joined by a colon.")
-	errUnknownKey    = newError(403, "InvalidAccessKeyId", "The access key ID does not exist.")
-	errBasicInClear  = newError(403, "AccessDenied", "Basic or Bearer authentication from another machine needs HTTPS, because it transmits the secret. "+
+	errAnonymous      = newError(403, "AccessDenied", "The request has no credentials. Only GET and HEAD of an object under a public prefix need none.")
+	errChallenge      = newChallenge(errAnonymous.message)
+	errBasicMismatch  = newChallenge("The user name and password are not an access key's ID and secret.")
+	errTokenMismatch  = newChallenge("The token is not an access key's ID and secret, joined by a colon.")
+	errUnknownKey     = newError(403, "InvalidAccessKeyId", "The access key ID does not exist.")
+	errInvalidToken   = newError(400, "InvalidToken", "The session token does not belong to the access key ID, or another cluster has issued it.")
+	errSessionRevoked = newError(403, "AccessDenied", "The credentials are revoked: their role was deleted, or no longer trusts the job.")
+	errNoSessionToken = newError(403, errUnknownKey.code, "The access key ID belongs to a job, so the request needs its session token too.")
+	errBasicInClear   = newError(403, "AccessDenied", "Basic or Bearer authentication from another machine needs HTTPS, because it transmits the secret. "+
 		"Set s3.certificate_file, or s3.proxy_terminates_tls if clients connect through an HTTPS proxy.")
 	errBasicFromPage = newError(403, "AccessDenied", "A web page cannot write with Basic authentication, because a browser adds those credentials by itself.")
 )
@@ -102,7 +106,7 @@ func (a *authenticator) authenticateSignature(r *request, parseClaim func(*messa
 	if err := collectSignedHeaders(&r.message, claim.signedHeaders); err != nil {
 		return err
 	}
-	err = r.api.Authenticate(id, r.startedAt, func(secret api.Secret) bool {
+	err = r.api.Authenticate(id, r.fields[fieldSecurityToken], r.startedAt, func(secret api.Secret) bool {
 		// The salt is in the cache identity, so that each secret of an ID has its own entry.
 		start := len(r.arena)
 		r.arena = append(append(append(r.arena, id...), '/'), secret.GetSalt()...)
@@ -115,6 +119,8 @@ func (a *authenticator) authenticateSignature(r *request, parseClaim func(*messa
 	})
 	if errors.Is(err, api.ErrWrongSecret) {
 		return explainMismatch(&r.message, &claim)
+	} else if errors.Is(err, api.ErrUnknownKey) && session.IsSessionID(id) {
+		return errNoSessionToken
 	}
 	return convertAuthenticationError(err, errUnknownKey, errSignatureMismatch)
 }
@@ -182,6 +188,13 @@ func convertAuthenticationError(err, absence, mismatch error) error {
 		return absence
 	case errors.Is(err, api.ErrWrongSecret):
 		return mismatch
+	case errors.Is(err, session.ErrInvalidToken):
+		return errInvalidToken
+	case errors.Is(err, api.ErrSessionRevoked):
+		return errSessionRevoked
+	}
+	if expired, isExpired := errors.AsType[*api.ExpiredSessionError](err); isExpired {
+		return newError(400, "ExpiredToken", "The job's credentials expired at %s.", expired.ExpiresAt.UTC().Format(time.RFC3339))
 	}
 	if expired, isExpired := errors.AsType[*api.ExpiredKeyError](err); isExpired {
 		return newError(403, errUnknownKey.code, "The access key expired at %s.", expired.ExpiresAt.UTC().Format(time.RFC3339))

@@ -24,6 +24,7 @@ const (
 	fieldContentLength
 	fieldTransferEncoding
 	fieldAuthorization
+	fieldSecurityToken
 	fieldOrigin
 	fieldForwarded
 	fieldForwardedFor
@@ -93,6 +94,7 @@ var fieldNames = [fieldCount]string{
 	fieldContentLength:         "content-length",
 	fieldTransferEncoding:      "transfer-encoding",
 	fieldAuthorization:         "authorization",
+	fieldSecurityToken:         "x-amz-security-token",
 	fieldOrigin:                "origin",
 	fieldForwarded:             "forwarded",
 	fieldForwardedFor:          "x-forwarded-for",
@@ -193,7 +195,7 @@ func isIgnorable(name, value []byte) bool {
 		return !isConditionName(name)
 	}
 	switch string(name) {
-	case "x-amz-sdk-checksum-algorithm", "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-security-token",
+	case "x-amz-sdk-checksum-algorithm", "x-amz-user-agent", "x-amz-api-version", "x-amz-te",
 		"x-amz-request-payer", "x-amz-optional-object-attributes", "x-amz-object-ownership", "x-amz-tagging-directive",
 		"x-amz-bypass-governance-retention", "x-amz-object-annotation-directive", "x-amz-request-id", "x-amz-id-2", "x-amz-source-account", "x-amz-source-arn":
 		return true

@@ -11,13 +11,14 @@ import (
 // describeRequest returns the access log's entry for r, whose response is complete. failure is nil for a success.
 func describeRequest(r *request, failure *apiError, duration time.Duration) accesslog.Entry {
 	entry := accesslog.Entry{
-		Time: r.startedAt, Duration: duration, KeyID: r.api.GetClaimedKeyID(), Authentication: r.credentials.method,
+		Time: r.startedAt, Duration: duration, Authentication: r.credentials.method,
 		Address: r.peer.Address, ForwardedFor: r.fields[fieldForwardedFor],
 		Operation: r.operation.name, Bucket: r.name.Bucket, Key: removeCredentials(r.name.Key),
 		IfMatch: r.fields[fieldIfMatch], IfNoneMatch: r.fields[fieldIfNoneMatch],
 		Status: r.response.status, ETag: r.response.etag, ByteCount: r.payload.readCount,
 		RequestID: r.id[:], IdempotencyKey: r.getIdempotencyKey(),
 	}
+	entry.KeyID, entry.Job = r.api.GetClaimedSender()
 	if source, _, _ := bytes.Cut(r.fields[fieldCopySource], []byte("?")); len(source) > 0 {
 		entry.CopySource = []byte(removeCredentials(string(source)))
 	}
