@@ -89,7 +89,7 @@ func describeRemoval(c adminContext, bucket *clustermap.Bucket, change controlle
 		evictedCount := int64(math.Ceil(float64(objectCount) * float64(max(byteCount-next.CacheBytes, 0)) / float64(max(byteCount, 1))))
 		text += fmt.Sprintf(" About %s will be evicted to fit %s, and more as objects are added.", humanize.Comma(evictedCount), admin.FormatBytes(next.CacheBytes))
 	}
-	if slices.ContainsFunc(bucket.WriteRules, func(rule clustermap.WriteRule) bool { return rule.Kind == clustermap.RuleCreateOnly }) {
+	if slices.ContainsFunc(bucket.WriteRules, func(rule clustermap.WriteRule) bool { return rule.Kind.ForbidsOverwrites() }) {
 		text += " Its create-only rules do not protect them."
 	}
 	return text, nil

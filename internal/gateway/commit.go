@@ -157,6 +157,9 @@ func (g *Gateway) commitWrite(write *pendingWrite) (metadatarpc.Outcome, error) 
 		write.setRefusal(metadatarpc.StatusNoSuchCopyBucket)
 	}
 	outcome, err := g.commitPointer(write)
+	if outcome.Status == metadatarpc.StatusNeedsContentCheck {
+		outcome, err = g.commitCheckedContent(write)
+	}
 	if outcome.Status == metadatarpc.StatusNeedsComparison {
 		return g.commitComparedPut(write)
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"crypto/md5"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash"
@@ -165,6 +166,7 @@ type digestingBody struct {
 	md5       hash.Hash
 	algorithm string
 	checksum  hash.Hash
+	sha256    hash.Hash
 }
 
 func newDigestingBody(source io.Reader, algorithm string) *digestingBody {
@@ -182,3 +184,12 @@ func (b *digestingBody) GetDigests() (digest [16]byte, additional object.Checksu
 	}
 	return [16]byte(b.md5.Sum(nil)), additional
 }
+
+// RequireSHA256 implements object.HashingBody.
+func (b *digestingBody) RequireSHA256() {
+	b.sha256 = sha256.New()
+	b.Reader = io.TeeReader(b.Reader, b.sha256)
+}
+
+// GetSHA256 implements object.HashingBody.
+func (b *digestingBody) GetSHA256() [sha256.Size]byte { return [sha256.Size]byte(b.sha256.Sum(nil)) }

@@ -26,7 +26,7 @@ func (g *Gateway) commitComparedPut(write *pendingWrite) (metadatarpc.Outcome, e
 	for range maxComparisonAttempts {
 		// Even after a failure the owner may decide the put, as it does if the key is now absent.
 		comparisonErr := g.compareWithCurrent(write)
-		if errors.Is(comparisonErr, object.ErrOverloaded) || errors.Is(comparisonErr, object.ErrClientGone) {
+		if isRequestAbandoned(comparisonErr) {
 			return metadatarpc.Outcome{}, comparisonErr
 		} else if comparisonErr != nil {
 			cause = comparisonErr.Error()
@@ -41,18 +41,29 @@ func (g *Gateway) commitComparedPut(write *pendingWrite) (metadatarpc.Outcome, e
 	return metadatarpc.Outcome{}, fmt.Errorf("%w: compare the body with the key's current version: %s", object.ErrUnavailable, cause)
 }
 
-// compareWithCurrent adds the key's current version and the result of the comparison to write.Details, unless it fails.
-func (g *Gateway) compareWithCurrent(write *pendingWrite) error {
-	content, partsDigest, client := &write.Object, metadatarpc.PartsDigest{}, object.Client(nil)
+// isRequestAbandoned reports whether err, which may be nil, ends a write without another call to its owner.
+func isRequestAbandoned(err error) bool {
+	return errors.Is(err, object.ErrOverloaded) || errors.Is(err, object.ErrClientGone)
+}
+
+// getStoredContent returns the size and the pieces of a put or a completion, before they are read. The read ends once client, which may be nil, is gone.
+func (g *Gateway) getStoredContent(write *pendingWrite) (content *object.Object, partsDigest metadatarpc.PartsDigest, client object.Client, err error) {
 	if write.Operation == metadatarpc.OperationCompleteUpload {
 		write.permit.Suspend()
-		var err error
-		if content, partsDigest, err = g.joinListedParts(write); err != nil {
-			return err
-		}
-		client = write.request.Client // Like a copy, a small request causes long reads.
-	} else if content.Size > pacedBytes {
+		content, partsDigest, err = g.joinListedParts(write)
+		return content, partsDigest, write.request.Client, err // Like a copy, a small request causes long reads.
+	}
+	if write.Object.Size > pacedBytes {
 		write.permit.Suspend()
+	}
+	return &write.Object, partsDigest, nil, nil
+}
+
+// compareWithCurrent adds the key's current version and the result of the comparison to write.Details, unless it fails.
+func (g *Gateway) compareWithCurrent(write *pendingWrite) error {
+	content, partsDigest, client, err := g.getStoredContent(write)
+	if err != nil {
+		return err
 	}
 	current, err := g.HeadObject(write.name)
 	if err != nil {

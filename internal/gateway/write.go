@@ -72,6 +72,7 @@ func (b *measuredBody) Read(data []byte) (int, error) {
 
 // storeBody returns once body is verified and has two synced copies (P1), or was discarded because write will not be accepted.
 func (g *Gateway) storeBody(write *pendingWrite, body digestedBody, size int64) (err error) {
+	hashing := g.startContentCheck(write, body)
 	if write.needsCRCs {
 		crcs := checksum.NewCRCSet()
 		body = observedBody{body, crcs}
@@ -96,6 +97,9 @@ func (g *Gateway) storeBody(write *pendingWrite, body digestedBody, size int64) 
 	}
 	if measured != nil {
 		size = measured.size
+	}
+	if write.Object.ContentCheck = object.ContentUnchecked; hashing != nil { // A copy may store several bodies.
+		write.Object.ContentCheck = object.CheckContent(write.name.Key, hashing.GetSHA256())
 	}
 	if describeBody(write, body, size); write.discardCause != nil {
 		write.omitBody(size, write.discardCause)

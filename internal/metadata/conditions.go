@@ -23,7 +23,7 @@ func (w *clientWrite) checkConditions() metadatarpc.Status {
 	for _, rule := range w.bucket.WriteRules {
 		switch {
 		case !strings.HasPrefix(w.key, rule.Prefix):
-		case rule.Kind == clustermap.RuleCreateOnly:
+		case rule.Kind.ForbidsOverwrites():
 			if w.current != nil && !administrativeDelete {
 				status = metadatarpc.StatusCreateOnly
 			}
@@ -43,7 +43,8 @@ func isGuarded(conditions object.Conditions) bool {
 // isConditionRefusal reports whether a precondition or a write rule caused status.
 func (w *clientWrite) isConditionRefusal(status metadatarpc.Status) bool {
 	switch status {
-	case metadatarpc.StatusPreconditionFailed, metadatarpc.StatusSourcePrecondition, metadatarpc.StatusCreateOnly, metadatarpc.StatusConditionRequired:
+	case metadatarpc.StatusPreconditionFailed, metadatarpc.StatusSourcePrecondition, metadatarpc.StatusCreateOnly, metadatarpc.StatusConditionRequired,
+		metadatarpc.StatusContentMismatch:
 		return true
 	case metadatarpc.StatusNoSuchKey:
 		return w.current == nil && (w.Conditions.IfMatch != "" || w.uploadConditions.IfMatch != "")

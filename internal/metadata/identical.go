@@ -10,17 +10,26 @@ import (
 
 // mayBeIdentical reports whether the write has no condition, and content can differ from the current version only in its bytes.
 func (w *clientWrite) mayBeIdentical(content *object.Object) bool {
+	return !w.hasConditions() && w.mayHaveEqualBytes(content) &&
+		slices.Equal(omitDefaultContentType(content.Attributes.Headers), omitDefaultContentType(w.current.Attributes.Headers))
+}
+
+func (w *clientWrite) hasConditions() bool {
+	return w.Conditions != object.Conditions{} || w.uploadConditions != object.Conditions{}
+}
+
+// mayHaveEqualBytes compares content with the current version. An ETag with a suffix is no MD5 of the body, and so proves no difference.
+func (w *clientWrite) mayHaveEqualBytes(content *object.Object) bool {
 	current := w.current
-	// An ETag with a suffix is no MD5 of the body, and so proves no difference.
-	return w.Conditions == object.Conditions{} && w.uploadConditions == object.Conditions{} && content.Size == current.Size &&
-		(current.ETag.Suffix != 0 || content.ETag.Suffix != 0 || content.ETag == current.ETag) &&
-		slices.Equal(omitDefaultContentType(content.Attributes.Headers), omitDefaultContentType(current.Attributes.Headers))
+	return content.Size == current.Size && (current.ETag.Suffix != 0 || content.ETag.Suffix != 0 || content.ETag == current.ETag)
 }
 
 // checkContent is checkConditions for a write of content. isIdentical is set if only a create-only rule
 // refuses the write, and content mayBeIdentical. The status is then StatusOK, and the caller must prove that the bytes are equal (R31).
 func (w *clientWrite) checkContent(content *object.Object) (status metadatarpc.Status, isIdentical bool) {
-	if status = w.checkConditions(); status == metadatarpc.StatusCreateOnly && w.mayBeIdentical(content) {
+	if status = w.checkConditions(); w.hasAddressedContent() {
+		return w.checkAddressedContent(content, status)
+	} else if status == metadatarpc.StatusCreateOnly && w.mayBeIdentical(content) {
 		return metadatarpc.StatusOK, true
 	}
 	return status, false
@@ -40,6 +49,8 @@ func (w *clientWrite) getComparison(parts metadatarpc.PartsDigest) metadatarpc.S
 	isCompared := w.Details != nil && w.Details.ComparedVersion == metadatarpc.GetVersionID(w.current)
 	switch {
 	case w.Operation == metadatarpc.OperationRewrite: // decideRewrite has checked that the body is a copy of the current version.
+		return metadatarpc.StatusOK
+	case w.hasAddressedContent() && w.current.ContentCheck == object.ContentMatches: // Both bodies have the SHA-256 in the key.
 		return metadatarpc.StatusOK
 	case !isCompared || w.Details.ComparedParts != parts:
 		return metadatarpc.StatusNeedsComparison
@@ -67,6 +78,9 @@ func (w *clientWrite) decideIdenticalPut() metadatarpc.Outcome {
 func (w *clientWrite) stageIdentical(content *object.Object) metadatarpc.Outcome {
 	version := *w.current
 	version.Pieces, version.WrittenAt = content.Pieces, max(version.WrittenAt, w.getWriteTime(w.bucket, w.BegunAt))
+	if content.ContentCheck == object.ContentMatches {
+		version.ContentCheck = object.ContentMatches
+	}
 	w.stageValue(index.KindSet, w.getObjectKey(w.bucket.ID, w.key), &version)
 	result := object.WriteResult{ETag: version.ETag, ModifiedAt: version.ModifiedAt, Checksum: content.Attributes.Checksum}
 	return w.recordOutcome(metadatarpc.Outcome{Status: metadatarpc.StatusOK, Result: result})

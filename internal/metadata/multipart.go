@@ -22,6 +22,9 @@ const maxPieceCount = 1 << 17
 const maxSmallUploadPartCount = pageBytes / 512
 
 func (w *clientWrite) decideCreateUpload() (metadatarpc.Outcome, error) {
+	if w.bucket.IsContentAddressed(w.key) && !object.IsContentAddress(w.key) { // No completion could succeed.
+		return w.recordStatus(metadatarpc.StatusContentMismatch), nil
+	}
 	upload := metadatarpc.Entry{Bucket: w.bucket.ID, Key: w.key, UploadID: w.Details.UploadID, Object: w.Object, Conditions: w.Conditions}
 	w.stampVersion(&upload.Object)
 	w.stageValue(index.KindSet, getUploadKey(upload.Bucket, upload.Key, upload.UploadID), &upload)
@@ -118,15 +121,14 @@ func (w *clientWrite) decideCompleteUpload() (metadatarpc.Outcome, error) {
 	}
 	version, status, isIdentical := w.prefetched.assembly.version, w.prefetched.assembly.status, false
 	if status == metadatarpc.StatusOK {
+		version.ContentCheck = w.getPartsCheck(w.prefetched.assembly.partsDigest)
 		status, isIdentical = w.checkContent(&version)
 	}
 	if isIdentical {
 		status = w.getComparison(w.prefetched.assembly.partsDigest)
 	}
-	if status == metadatarpc.StatusNeedsComparison {
-		return metadatarpc.Outcome{Status: status}, nil
-	} else if status != metadatarpc.StatusOK {
-		return w.recordStatus(status), nil
+	if status != metadatarpc.StatusOK {
+		return w.refuseContent(status), nil
 	}
 	if err := w.checkPiecesSurvive(version.Pieces); errors.Is(err, object.ErrDataLost) {
 		return w.recordStatus(metadatarpc.StatusInvalidPart), nil

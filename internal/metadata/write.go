@@ -229,7 +229,7 @@ func (w *clientWrite) decidePut() (metadatarpc.Outcome, error) {
 	if status, isIdentical := w.checkContent(&w.Object); isIdentical {
 		return w.decideIdenticalPut(), nil
 	} else if status != metadatarpc.StatusOK {
-		return w.recordStatus(status), nil
+		return w.refuseContent(status), nil
 	}
 	if !w.acceptsPieces(w.Object.Pieces) {
 		return metadatarpc.Outcome{Status: metadatarpc.StatusVolumeRejected}, nil

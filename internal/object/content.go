@@ -22,3 +22,11 @@ func IsContentAddress(key string) bool {
 }
 
 func getLastSegment(key string) string { return key[strings.LastIndexByte(key, '/')+1:] }
+
+// HashingBody is a body that can compute its SHA-256 while it is read. The bytes of any other are read again from storage if a rule needs that.
+type HashingBody interface {
+	// RequireSHA256 must precede the first read.
+	RequireSHA256()
+	// GetSHA256 is valid once the whole body has been read without an error.
+	GetSHA256() [sha256.Size]byte
+}

@@ -79,7 +79,7 @@ type Object struct {
 	WriterNumber WriterNumber
 	// WriterJob is the name of the job that wrote the version, if WriterNumber stands for a role.
 	WriterJob string
-	// ContentCheck is set if a gateway has compared the bytes with the key. No version is stored with ContentDiffers.
+	// ContentCheck is set if a gateway has compared the bytes with the key.
 	ContentCheck ContentCheck
 	// Writer is the access key ID that WriterNumber stands for, or the role and the job. It is not stored, and is set only by a lookup that asks for it.
 	Writer string `msg:"-"`

@@ -45,6 +45,11 @@ func ParseWriteRuleKind(name string) WriteRuleKind {
 	return WriteRuleKind(max(slices.Index(writeRuleNames[:], name), 0))
 }
 
+// ForbidsOverwrites reports whether k includes RuleCreateOnly.
+func (k WriteRuleKind) ForbidsOverwrites() bool {
+	return k == RuleCreateOnly || k == RuleContentAddressed
+}
+
 // IsValid reports whether k is one of the kinds.
 func (k WriteRuleKind) IsValid() bool { return k > 0 && int(k) < len(writeRuleNames) }
 

@@ -100,8 +100,10 @@ var storeErrors = []struct {
 	{object.ErrRequestMismatch, newError(400, "IdempotencyParameterMismatch", "The request ID was already used with other parameters.")},
 	{object.ErrCreateOnly, newError(403, "AccessDenied", "A create-only rule forbids changing or deleting the object. "+
 		"It admits only an upload or copy without a condition whose bytes and stored headers equal the object's.").setReason(RefusalWriteRule)},
+	{object.ErrContentMismatch, newError(400, "BadDigest",
+		"A content-addressed rule requires that the key's last segment is the SHA-256 of the body, in lower-case hexadecimal.").setReason(RefusalWriteRule)},
 	{object.ErrConditionRequired, newError(403, "AccessDenied", "A write rule requires If-None-Match: *, or If-Match with an ETag, for the key.").setReason(RefusalWriteRule)},
-	{object.ErrAccessRevoked, newError(403, "AccessDenied", "The access key, its grant or the public prefix has been revoked.")},
+	{object.ErrAccessRevoked, newError(403, "AccessDenied", "The access key, the role, its grant or the public prefix has been revoked.")},
 	{object.ErrQuotaExceeded, newError(403, "QuotaExceeded", "The write would exceed the bucket's quota. "+
 		"Delete objects, abort unfinished multipart uploads, or ask an administrator to raise it.").setReason(RefusalQuota)},
 	{object.ErrDataLost, newError(500, "DataLost", "The object's data is lost with the disks that held it. Upload it again, or ask an administrator to run 'tenure fsck --delete-lost'.")},

@@ -29,12 +29,12 @@ var (
 type payload struct {
 	payloadState
 	// The hashes and the decoder's buffer are reused between requests.
-	md5Hash, sha256Hash hash.Hash
-	checksumHashes      [len(checksumKinds)]hash.Hash
-	chunks              chunkReader
-	digest              [sha256.Size]byte
-	md5Job              md5batch.Job
-	fingerprint         api.BodyFingerprint
+	md5Hash, sha256Hash, reusedContentHash hash.Hash
+	checksumHashes                         [len(checksumKinds)]hash.Hash
+	chunks                                 chunkReader
+	digest                                 [sha256.Size]byte
+	md5Job                                 md5batch.Job
+	fingerprint                            api.BodyFingerprint
 }
 
 type payloadState struct {
@@ -48,6 +48,8 @@ type payloadState struct {
 	pipeline *hashPipeline
 	// md5Queue, if set, computes the MD5 in place of md5Hash.
 	md5Queue *md5batch.Queue
+	// contentHash is set by RequireSHA256.
+	contentHash hash.Hash
 
 	expectedSHA256, expectedMD5, expectedChecksum []byte
 	checksumKind                                  *checksumKind
@@ -287,6 +289,9 @@ func (p *payload) updateHashes(data []byte) {
 	}
 	if p.checksumHash != nil {
 		p.checksumHash.Write(data)
+	}
+	if p.contentHash != nil {
+		p.contentHash.Write(data)
 	}
 }
 

@@ -195,6 +195,8 @@ type WriteDetails struct {
 	CRCs []byte
 	// ComparedParts is the PartsDigest of the parts that a completion's comparison has read.
 	ComparedParts [32]byte
+	// CheckedParts is that of the parts from which Object.ContentCheck was computed.
+	CheckedParts [32]byte
 }
 
 // VersionID distinguishes a version from the other versions of its key. A relocation keeps it.

@@ -2582,8 +2582,8 @@ func (z *Write) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendString(o, z.UploadID)
 	o = msgp.AppendInt32(o, z.PartNumber)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
@@ -2643,6 +2643,7 @@ func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.UndatedFingerprint)
 	o = msgp.AppendBytes(o, z.CRCs)
 	o = msgp.AppendBytes(o, (z.ComparedParts)[:])
+	o = msgp.AppendBytes(o, (z.CheckedParts)[:])
 	return
 }
 
@@ -2904,6 +2905,14 @@ func (z *WriteDetails) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = msgp.ReadExactBytes(bts, (z.CheckedParts)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "CheckedParts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2922,6 +2931,6 @@ func (z *WriteDetails) Msgsize() (s int) {
 	for za0001 := range z.Parts {
 		s += z.Parts[za0001].Msgsize()
 	}
-	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize() + msgp.BytesPrefixSize + len(z.Patch) + 1 + z.ComparedVersion.Creator.Msgsize() + z.ComparedVersion.ETag.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.SourceBucket) + msgp.StringPrefixSize + len(z.SourceKey) + z.SourceAuthorization.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.CRCs) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize() + msgp.BytesPrefixSize + len(z.Patch) + 1 + z.ComparedVersion.Creator.Msgsize() + z.ComparedVersion.ETag.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.SourceBucket) + msgp.StringPrefixSize + len(z.SourceKey) + z.SourceAuthorization.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.CRCs) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }

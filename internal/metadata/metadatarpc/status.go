@@ -38,6 +38,7 @@ const (
 	StatusPatchLimit
 	StatusQuotaExceeded
 	StatusAccessRevoked
+	StatusContentMismatch
 )
 
 // Statuses that record nothing.
@@ -69,6 +70,8 @@ const (
 	StatusNeedsSeparateQueries
 	// StatusOutOfTurn means that the owner has not decided the write that precedes this one in its pipeline (R34).
 	StatusOutOfTurn
+	// StatusNeedsContentCheck means that a put or a completion succeeds only if its key ends with its SHA-256, which the gateway must check (R41).
+	StatusNeedsContentCheck
 	// StatusDeferred means that the request would delay the reply to its Batch. It may still be decided. The sender repeats it at once with Execute.
 	StatusDeferred
 )
@@ -94,6 +97,7 @@ var refusalErrors = [...]error{
 	StatusPatchLimit:         object.ErrPatchLimit,
 	StatusQuotaExceeded:      object.ErrQuotaExceeded,
 	StatusAccessRevoked:      object.ErrAccessRevoked,
+	StatusContentMismatch:    object.ErrContentMismatch,
 }
 
 // IsFinal reports whether s is a success or a refusal, which every attempt of the request gets.
