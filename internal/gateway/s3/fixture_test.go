@@ -41,6 +41,7 @@ type memoryStore struct {
 	versions   map[object.Name]*object.Object
 	contents   map[object.Name][]byte
 	accessKeys map[string]*clustermap.AccessKey
+	role       *clustermap.Role
 	lastWrite  object.Write
 	// intercept, if set, runs first in each object operation, and may fail it.
 	intercept func(operation string, name object.Name) error
@@ -85,6 +86,17 @@ func (m *memoryStore) FindAccessKey(id []byte) (key *clustermap.AccessKey, versi
 
 func (m *memoryStore) ReloadAccessKey(id string) (*clustermap.AccessKey, clustermap.Version, error) {
 	return m.FindAccessKey([]byte(id))
+}
+
+func (m *memoryStore) FindRole(name string) (role *clustermap.Role, version clustermap.Version, err error) {
+	if m.runLocked(func() { role = m.role }); role == nil || role.Name != name {
+		return nil, 0, nil
+	}
+	return role, 1, nil
+}
+
+func (m *memoryStore) ReloadRole(name string) (*clustermap.Role, clustermap.Version, error) {
+	return m.FindRole(name)
 }
 
 func (*memoryStore) FindPublicPrefix(name object.Name) (version clustermap.Version, err error) {
