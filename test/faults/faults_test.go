@@ -49,7 +49,7 @@ func TestFaults(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the suite starts real clusters for several minutes")
 	}
-	totals := &summary{outages: map[string][]time.Duration{}, counts: map[string]int{}}
+	totals := newSummary()
 	t.Cleanup(func() { t.Log(totals.formatTable()) })
 	clusterCount := *seedCount
 	if clusterCount == 0 {
@@ -63,7 +63,7 @@ func TestFaults(t *testing.T) {
 	}
 }
 
-func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary, edits ...func(*config.Config)) {
+func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary, edits ...func(*config.Config)) *verify.Report {
 	directory := ""
 	if *outputDirectory != "" {
 		directory = filepath.Join(*outputDirectory, fmt.Sprintf("seed-%d", seed))
@@ -111,6 +111,7 @@ func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary, e
 		writeDocument(t, directory+".html", report.FormatHTML)
 		writeDocument(t, filepath.Join(directory, "history.jsonl"), report.FormatHistory)
 	}
+	return report
 }
 
 // runScenario returns the longest request of the prober from the fault until the cluster is healthy again.
@@ -149,6 +150,10 @@ type summary struct {
 	mutex   sync.Mutex
 	outages map[string][]time.Duration
 	counts  map[string]int
+}
+
+func newSummary() *summary {
+	return &summary{outages: map[string][]time.Duration{}, counts: map[string]int{}}
 }
 
 func (s *summary) addOutage(scenarioName string, outage time.Duration) {

@@ -33,10 +33,8 @@ func TestTwoMetadataServersWithTLS(t *testing.T) {
 	require.NoError(t, err)
 	f.probers = []*prober{f.startProber(0, probePrefix)}
 	f.holdLoad()
-	for _, name := range []string{"kill: controller", "pause: owner", "isolate: controller", "cut from gateways: owner", "kill: backend"} {
-		index := slices.IndexFunc(registeredScenarios, func(candidate scenario) bool { return candidate.name == name })
-		require.GreaterOrEqual(t, index, 0, name)
-		f.runScenario(registeredScenarios[index], verifier)
+	for _, next := range findScenarios(t, "kill: controller", "pause: owner", "isolate: controller", "cut from gateways: owner", "kill: backend") {
+		f.runScenario(next, verifier)
 	}
 	f.runScenario(scenario{name: "full disk during repair", target: storageTarget, run: runFullDiskDuringRepair}, verifier)
 	f.probers[0].stopCycles()
