@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check.sh [quick|full] [identical|log|map|move|pipeline|quorum|retention|rollback|shard|witness]...   (default: quick, all models)
+# Usage: check.sh [quick|full] [copies|identical|log|map|move|pipeline|quorum|retention|rollback|shard|witness]...   (default: quick, all models)
 #
 # quick checks small bounds in under two minutes; full adds the large bounds.
 # Prints one line per case. Exits with 1 if any result differs from the expected
@@ -55,6 +55,16 @@ check_case() {
 
 check_large_case() {
 	[[ $scope == quick ]] || check_case "$@"
+}
+
+check_copies() {
+	check_case copies pass
+	check_large_case copies pass MAX_VERSION=9
+	check_case copies class_suffices MUTANT_OWNER_ACCEPTS_ANY_VOLUME
+	check_case copies keeps_three_copies MUTANT_CONFIRMATION_BEFORE_DEMOTION
+	check_case copies keeps_three_copies MUTANT_CONFIRMATION_BEFORE_SETTING
+	check_case copies has_all_copies MUTANT_COPY_WITHOUT_SEAL
+	check_case copies has_all_copies MUTANT_ADD_A_STALE_COPY
 }
 
 check_identical() {
@@ -203,12 +213,12 @@ check_witness() {
 	check_case witness restored_batches PROBE_SURVIVAL BATCH_COUNT=1
 }
 
-(($# > 0)) || set -- identical log map move pipeline quorum retention rollback shard witness
+(($# > 0)) || set -- copies identical log map move pipeline quorum retention rollback shard witness
 for model in "$@"; do
 	case $model in
-	identical | log | map | move | pipeline | quorum | retention | rollback | shard | witness) "check_$model" ;;
+	copies | identical | log | map | move | pipeline | quorum | retention | rollback | shard | witness) "check_$model" ;;
 	*)
-		echo "unknown model '$model': expected identical, log, map, move, pipeline, quorum, retention, rollback, shard or witness" >&2
+		echo "unknown model '$model': expected copies, identical, log, map, move, pipeline, quorum, retention, rollback, shard or witness" >&2
 		exit 2
 		;;
 	esac

@@ -178,6 +178,10 @@ func (e *changeExecutor) decideChange(draft *clustermap.Draft, change *controlle
 		var refusal *rpc.Error
 		if deletedKeyIDs, refusal = applyWithinLimits(handler.apply, draft, change, e.runtime.GetWallTime()); refusal != nil {
 			errorCode = refusal.Code
+		} else if change.Kind == controllerrpc.CreateBucket && e.options.BucketCopyCount > clustermap.MinReplicaCount {
+			created := *draft.FindBucketByName(change.Name)
+			created.Limits.CopyCount = e.options.BucketCopyCount
+			draft.UpdateBucket(created)
 		}
 		draft.RecordOutcome(change.Request, errorCode)
 	}

@@ -15,7 +15,7 @@ import (
 
 func (g *Gateway) selectVolumeClass(write *pendingWrite) clustermap.VolumeClass {
 	if write.Conditions.IfMatch != "" {
-		return clustermap.ClassVolatile
+		return g.watcher.GetMap().GetVolatileClass(write.request.Bucket)
 	}
 	return g.watcher.GetMap().GetVolumeClass(write.request.Bucket, write.name.Key)
 }
@@ -70,7 +70,7 @@ func (b *measuredBody) Read(data []byte) (int, error) {
 	return count, err
 }
 
-// storeBody returns once body is verified and has two synced copies (P1), or was discarded because write will not be accepted.
+// storeBody returns once body is verified and has its synced copies (P1), or was discarded because write will not be accepted.
 func (g *Gateway) storeBody(write *pendingWrite, body digestedBody, size int64) (err error) {
 	hashing := g.startContentCheck(write, body)
 	if write.needsCRCs {

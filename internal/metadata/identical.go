@@ -65,7 +65,7 @@ func (w *clientWrite) decideIdenticalPut() metadatarpc.Outcome {
 	switch status := w.getComparison(metadatarpc.PartsDigest{}); {
 	case status == metadatarpc.StatusCreateOnly:
 		return w.recordStatus(status)
-	case !w.acceptsPieces(w.Object.Pieces):
+	case !w.acceptsOwnPieces():
 		return metadatarpc.Outcome{Status: metadatarpc.StatusVolumeRejected}
 	case status != metadatarpc.StatusOK:
 		return metadatarpc.Outcome{Status: status}

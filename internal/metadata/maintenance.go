@@ -17,8 +17,8 @@ import (
 var (
 	// ErrEntryChanged means that the entry is gone, is covered, or differs from the expected one. Nothing was changed.
 	ErrEntryChanged = errors.New("entry changed since it was scanned")
-	// ErrVolumeRejected means that a replacement piece is in a volume that the map lacks or has condemned.
-	ErrVolumeRejected = errors.New("replacement piece is in an unknown or condemned volume")
+	// ErrVolumeRejected means that a replacement piece is in a volume that the map lacks or has condemned, or that has too few copies.
+	ErrVolumeRejected = errors.New("replacement piece is in an unknown or condemned volume, or in one with too few copies")
 )
 
 // ShardStatus describes a shard that is being served.
@@ -60,7 +60,7 @@ func (s *Server) Refresh(entry *metadatarpc.Entry, replacement []object.Piece) e
 		if !isSameVersion(current, entry) || !isRefreshable(bucket, entry.Key) || isCovered(t.clusterMap, entry.Bucket, entry.Key, &current.Object) {
 			return ErrEntryChanged
 		}
-		if !t.acceptsPieces(replacement) {
+		if !t.acceptsPieces(replacement, bucket.Limits.GetCopyCount()) {
 			return ErrVolumeRejected
 		}
 		if o := t.shard.owner; o.log.IsOverloaded() || o.isBehindOnFlushes() {
@@ -95,7 +95,7 @@ func (s *Server) Relocate(entry *metadatarpc.Entry, moves ...PieceMove) error {
 			if position < 0 {
 				continue
 			}
-			if !t.acceptsPieces(move.Replacement) {
+			if !t.acceptsPieces(move.Replacement, t.clusterMap.GetCopyCount(current.Bucket)) {
 				return ErrVolumeRejected
 			}
 			pieces, movedCount = slices.Replace(pieces, position, position+1, move.Replacement...), movedCount+1

@@ -67,7 +67,7 @@ func (w *clientWrite) decidePutPart() (metadatarpc.Outcome, error) {
 		return metadatarpc.Outcome{}, err
 	case upload == nil:
 		return w.recordStatus(metadatarpc.StatusNoSuchUpload), nil
-	case !w.acceptsPieces(w.Object.Pieces):
+	case !w.acceptsOwnPieces():
 		return metadatarpc.Outcome{Status: metadatarpc.StatusVolumeRejected}, nil
 	}
 	part := metadatarpc.Entry{Bucket: w.bucket.ID, Key: w.key, UploadID: upload.UploadID, PartNumber: w.Details.PartNumber, Object: w.Object, CRCs: w.Details.CRCs}

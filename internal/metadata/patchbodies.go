@@ -12,12 +12,12 @@ import (
 // DataStore reads and writes the bodies of patched objects. An owner that is cut off from storage
 // keeps its lease and its shards, so the DataStore must use relays (P5).
 type DataStore interface {
-	// Write reads body to io.EOF, and returns once it has two synced copies.
+	// Write reads body to io.EOF, and returns once it has the synced copies of class.
 	Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error)
 	Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error)
 	// IsReachable is false if Open would wait for servers that do not answer.
 	IsReachable(pieces []object.Piece) bool
-	// FindIntactPieces reports for each of pieces whether both replicas list all of its records as intact. It reads none.
+	// FindIntactPieces reports for each of pieces whether all replicas list all of its records as intact. It reads none.
 	FindIntactPieces(pieces []object.Piece) []bool
 }
 
@@ -49,9 +49,9 @@ func (o *owner) readBody(version *object.Object) ([]byte, error) {
 	return text, nil
 }
 
-// writeBody returns once text has two synced copies (P1).
-func (o *owner) writeBody(text []byte) ([]object.Piece, error) {
-	pieces, err := o.Data.Write(bytes.NewReader(text), int64(len(text)), clustermap.ClassVolatile)
+// writeBody returns once text has the synced copies of class (P1).
+func (o *owner) writeBody(text []byte, class clustermap.VolumeClass) ([]object.Piece, error) {
+	pieces, err := o.Data.Write(bytes.NewReader(text), int64(len(text)), class)
 	if err != nil {
 		return nil, fmt.Errorf("store the patched body: %w", err)
 	}

@@ -125,9 +125,9 @@ func (g *patchGroup) prepare() error {
 		err = g.computeVersion()
 	}
 	if err == nil && g.last != nil {
-		// The body has two synced copies before a record points to it (P1).
+		// The body has its synced copies before a record points to it (P1).
 		g.storedBytes = g.version.Size
-		g.version.Pieces, err = g.shard.owner.writeBody(g.last.HotBody)
+		g.version.Pieces, err = g.shard.owner.writeBody(g.last.HotBody, g.clusterMap.GetVolatileClass(g.settings.ID))
 	}
 	if err != nil {
 		g.abandonNewRequests(err)
@@ -365,7 +365,7 @@ func (g *patchGroup) isStillValid(t *transaction, bucket *clustermap.Bucket, cur
 	})
 	hasSameRules := slices.Equal(bucket.WriteRules, g.settings.WriteRules) && bucket.Limits.QuotaBytes == g.settings.Limits.QuotaBytes &&
 		t.clusterMap.RevokedAt == g.clusterMap.RevokedAt
-	return hasSameBase && !hasExpiredStamp && hasSameRules && t.acceptsPieces(g.version.Pieces)
+	return hasSameBase && !hasExpiredStamp && hasSameRules && t.acceptsPieces(g.version.Pieces, bucket.Limits.GetCopyCount())
 }
 
 // finish answers in a goroutine of its own, so that a large group does not delay the other waiters of its batch.

@@ -173,14 +173,18 @@ func (t *transaction) stageRemoval(bucket clustermap.BucketID, key string, versi
 	t.stageDelete(t.getObjectKey(bucket, key))
 }
 
-// acceptsPieces reports whether new pointers to pieces may be stored (R19).
-func (t *transaction) acceptsPieces(pieces []object.Piece) bool {
+// acceptsPieces reports whether new pointers to pieces may be stored (R19) in a bucket with copyCount copies (R39).
+func (t *transaction) acceptsPieces(pieces []object.Piece, copyCount int) bool {
 	for _, piece := range pieces {
-		if volume := t.clusterMap.FindVolume(piece.Volume); volume == nil || volume.State == clustermap.VolumeCondemned {
+		if volume := t.clusterMap.FindVolume(piece.Volume); volume == nil || volume.State == clustermap.VolumeCondemned || volume.GetAcceptedCopyCount() < copyCount {
 			return false
 		}
 	}
 	return true
+}
+
+func (w *clientWrite) acceptsOwnPieces() bool {
+	return w.acceptsPieces(w.Object.Pieces, w.bucket.Limits.GetCopyCount())
 }
 
 // findOutcome returns the outcome of id, or nil. That of the current version's creator is stored only in the version.
@@ -231,7 +235,7 @@ func (w *clientWrite) decidePut() (metadatarpc.Outcome, error) {
 	} else if status != metadatarpc.StatusOK {
 		return w.refuseContent(status), nil
 	}
-	if !w.acceptsPieces(w.Object.Pieces) {
+	if !w.acceptsOwnPieces() {
 		return metadatarpc.Outcome{Status: metadatarpc.StatusVolumeRejected}, nil
 	}
 	return w.stageVersion(w.Object)

@@ -14,7 +14,7 @@ func init() {
 			"func(_ uint64, answer func(error)) { answer(nil) }(0, func(err error) {"),
 		newPatchMutant("a patch ignores conditions and rules", "member.outcome.Status = write.checkConditions()", "member.outcome.Status = metadatarpc.StatusOK"),
 		newPatchMutant("a group commits under changed rules", "slices.Equal(bucket.WriteRules, g.settings.WriteRules)", "bucket != nil"),
-		newPatchMutant("a group commits into a condemned volume", " && t.acceptsPieces(g.version.Pieces)", ""),
+		newPatchMutant("a group commits into a condemned volume", " && t.acceptsPieces(g.version.Pieces, bucket.Limits.GetCopyCount())", ""),
 		newPatchMutant("a group commits a request that is too old", "&& !hasExpiredStamp", "&& (true || hasExpiredStamp)"),
 		newPatchMutant("a group's MD5 contradicts a refused If-Match", "contentTag.Matches(member.Conditions.IfMatch)", "false"),
 		newMutant(29, "a cached document is used for another version", "metadata/patchdocument.go", "if d.version == id {", "if d.parsed != nil {").

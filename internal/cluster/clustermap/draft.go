@@ -75,6 +75,9 @@ func (d *Draft) CreateBucket(name string, createdAt int64) {
 func (d *Draft) UpdateBucket(bucket Bucket) {
 	if previous := d.FindBucket(bucket.ID); previous != nil {
 		d.recordRevocation(!slices.Equal(previous.PublicPrefixes, bucket.PublicPrefixes))
+		if previous.Limits.GetCopyCount() != bucket.Limits.GetCopyCount() && bucket.ID < d.base.NextBucketID {
+			bucket.CopiesChangedAt = d.Version
+		}
 		putSorted(&d.Buckets, d.base.Buckets, bucket, getBucketKey)
 	}
 }

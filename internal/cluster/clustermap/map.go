@@ -239,15 +239,15 @@ const (
 	VolumeCondemned                    // Owners accept no new pointers into it.
 )
 
-// VolumeClass separates data by expected lifetime, so that garbage dies together.
+// VolumeClass separates data by expected lifetime, so that garbage dies together, and by copy count.
 type VolumeClass uint8
 
-// The volume classes.
+// The volume classes of two copies. WithCopyCount returns the others.
 const (
 	ClassStable   VolumeClass = iota // Created once.
 	ClassVolatile                    // Written by replace-if-match.
 	ClassExpiring                    // The first of the classes of groups, in ascending order of lifetime.
-	ClassCount    = ClassExpiring + 4
+	ClassCount    = LifetimeClassCount * (MaxReplicaCount - MinReplicaCount + 1)
 )
 
 // Volume is a set of extents that is stored on each of its replicas.
@@ -258,12 +258,14 @@ type Volume struct {
 	Class VolumeClass
 	// Lost is set once a server was declared lost that may have held the only copy of some records (R2). The volume is then condemned.
 	Lost bool
+	// Demoting is set from StartDemotion until Class has two copies, or PromoteVolume has been called (R39).
+	Demoting bool
 	// Replicas has MinReplicaCount to MaxReplicaCount elements, on different servers. An append needs the acknowledgement of each (R18).
 	Replicas []Replica
 	// FormerServers names the replaced servers that may hold records which all replicas lack (R27).
 	FormerServers []string
 	CapacityBytes int64
-	// ChangedAt is the version of the map that last changed State, Replicas or FormerServers.
+	// ChangedAt is the version of the map that last changed any field.
 	ChangedAt Version
 	// StateSince is when State last changed, or 0 if that was in a map of format 2 or earlier.
 	StateSince ClusterTime
@@ -290,6 +292,8 @@ type Bucket struct {
 	ETagHistoryStart ClusterTime `msg:",omitempty"`
 	Limits           BucketLimits
 	Retention        Retention
+	// CopiesChangedAt is the version of the map that last changed Limits.GetCopyCount(), or 0.
+	CopiesChangedAt Version `msg:",omitempty"`
 }
 
 // Request identifies a change of configuration and its retries, and summarizes its parameters.

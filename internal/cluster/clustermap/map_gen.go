@@ -407,8 +407,8 @@ func (z BootID) Msgsize() (s int) {
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.PublicPrefixes == nil {
 		zb0001Len--
@@ -421,6 +421,10 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ETagHistoryStart == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.CopiesChangedAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -501,6 +505,11 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Retention")
 			return
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "CopiesChangedAt"
+			o = append(o, 0xaf, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x73, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendUint64(o, uint64(z.CopiesChangedAt))
 		}
 	}
 	return
@@ -743,6 +752,16 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Retention")
 				return
 			}
+		case "CopiesChangedAt":
+			{
+				var zb0012 uint64
+				zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CopiesChangedAt")
+					return
+				}
+				z.CopiesChangedAt = Version(zb0012)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -769,7 +788,7 @@ func (z *Bucket) Msgsize() (s int) {
 	for za0003 := range z.PublicPrefixes {
 		s += msgp.StringPrefixSize + len(z.PublicPrefixes[za0003])
 	}
-	s += 13 + msgp.ArrayHeaderSize + (len(z.Predecessors) * (msgp.Uint32Size)) + 17 + msgp.Int64Size + 7 + z.Limits.Msgsize() + 10 + z.Retention.Msgsize()
+	s += 13 + msgp.ArrayHeaderSize + (len(z.Predecessors) * (msgp.Uint32Size)) + 17 + msgp.Int64Size + 7 + z.Limits.Msgsize() + 10 + z.Retention.Msgsize() + 16 + msgp.Uint64Size
 	return
 }
 

@@ -33,7 +33,7 @@ func AssignReplicas(servers []StorageServer) []Replica {
 
 // Equal reports whether all fields of v and other are equal.
 func (v *Volume) Equal(other *Volume) bool {
-	return v.ID == other.ID && v.State == other.State && v.Class == other.Class && v.Lost == other.Lost &&
+	return v.ID == other.ID && v.State == other.State && v.Class == other.Class && v.Lost == other.Lost && v.Demoting == other.Demoting &&
 		v.CapacityBytes == other.CapacityBytes && v.ChangedAt == other.ChangedAt && v.StateSince == other.StateSince &&
 		slices.Equal(v.Replicas, other.Replicas) && slices.Equal(v.FormerServers, other.FormerServers)
 }

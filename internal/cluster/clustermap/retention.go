@@ -31,6 +31,8 @@ type BucketLimits struct {
 	ExpireAfter time.Duration
 	// QuotaBytes is the size above which writes are refused.
 	QuotaBytes int64
+	// CopyCount is the number of copies of each body. GetCopyCount applies the default.
+	CopyCount int `msg:",omitempty"`
 }
 
 // Retention is the state of a bucket's expiry and eviction, which the collector derives from its rules and limits.
@@ -53,7 +55,7 @@ type Group struct {
 	Prefix string
 	// Cutoff covers the objects that were written before it. It never falls (R20).
 	Cutoff ClusterTime
-	// Class is the class of the group's volumes. It is ClassStable once no rule or limit names the group.
+	// Class is the lifetime class of the group's volumes. It is ClassStable once no rule or limit names the group.
 	Class VolumeClass
 }
 
@@ -144,13 +146,25 @@ func (m *Map) GetVolumeClass(bucket BucketID, key string) VolumeClass {
 				class = group.Class
 			}
 		}
+		class = class.WithCopyCount(found.Limits.GetCopyCount())
 	}
 	return class
 }
 
-// IsClassInUse reports whether class needs open volumes.
-func (m *Map) IsClassInUse(class VolumeClass) bool {
-	return class < ClassExpiring || slices.ContainsFunc(m.Buckets, func(bucket Bucket) bool {
-		return slices.ContainsFunc(bucket.Retention.Groups, func(group Group) bool { return group.Class == class })
-	})
+// GetVolatileClass returns the class for a body in bucket that is expected to be replaced.
+func (m *Map) GetVolatileClass(bucket BucketID) VolumeClass {
+	return ClassVolatile.WithCopyCount(m.GetCopyCount(bucket))
+}
+
+// ListUsedClasses reports for each class whether it needs open volumes.
+func (m *Map) ListUsedClasses() (isUsed [ClassCount]bool) {
+	isUsed[ClassStable], isUsed[ClassVolatile] = true, true
+	for index := range m.Buckets {
+		copyCount := m.Buckets[index].Limits.GetCopyCount()
+		isUsed[ClassStable.WithCopyCount(copyCount)], isUsed[ClassVolatile.WithCopyCount(copyCount)] = true, true
+		for _, group := range m.Buckets[index].Retention.Groups {
+			isUsed[group.Class.WithCopyCount(copyCount)] = true
+		}
+	}
+	return isUsed
 }

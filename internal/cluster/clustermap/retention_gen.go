@@ -14,19 +14,37 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *BucketLimits) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "CacheBytes"
-	o = append(o, 0x84, 0xaa, 0x43, 0x61, 0x63, 0x68, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.CacheBytes)
-	// string "CacheMinAge"
-	o = append(o, 0xab, 0x43, 0x61, 0x63, 0x68, 0x65, 0x4d, 0x69, 0x6e, 0x41, 0x67, 0x65)
-	o = msgp.AppendDuration(o, z.CacheMinAge)
-	// string "ExpireAfter"
-	o = append(o, 0xab, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
-	o = msgp.AppendDuration(o, z.ExpireAfter)
-	// string "QuotaBytes"
-	o = append(o, 0xaa, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.QuotaBytes)
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.CopyCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "CacheBytes"
+		o = append(o, 0xaa, 0x43, 0x61, 0x63, 0x68, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.CacheBytes)
+		// string "CacheMinAge"
+		o = append(o, 0xab, 0x43, 0x61, 0x63, 0x68, 0x65, 0x4d, 0x69, 0x6e, 0x41, 0x67, 0x65)
+		o = msgp.AppendDuration(o, z.CacheMinAge)
+		// string "ExpireAfter"
+		o = append(o, 0xab, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
+		o = msgp.AppendDuration(o, z.ExpireAfter)
+		// string "QuotaBytes"
+		o = append(o, 0xaa, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.QuotaBytes)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "CopyCount"
+			o = append(o, 0xa9, 0x43, 0x6f, 0x70, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+			o = msgp.AppendInt(o, z.CopyCount)
+		}
+	}
 	return
 }
 
@@ -72,6 +90,12 @@ func (z *BucketLimits) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "QuotaBytes")
 				return
 			}
+		case "CopyCount":
+			z.CopyCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopyCount")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -86,7 +110,7 @@ func (z *BucketLimits) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BucketLimits) Msgsize() (s int) {
-	s = 1 + 11 + msgp.Int64Size + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size
+	s = 1 + 11 + msgp.Int64Size + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 11 + msgp.Int64Size + 10 + msgp.IntSize
 	return
 }
 

@@ -23,6 +23,7 @@ type encodedVolume struct {
 	Lost                 bool
 	StateSince           int64
 	FurtherFormerServers []string
+	Demoting             bool
 }
 
 // MarshalMsg implements msgp.Marshaler.
@@ -33,7 +34,7 @@ func (v *Volume) MarshalMsg(output []byte) ([]byte, error) {
 	}
 	encoded := encodedVolume{
 		ID: uint32(v.ID), State: uint8(v.State), Class: uint8(v.Class), Servers: servers, CapacityBytes: v.CapacityBytes,
-		ChangedAt: uint64(v.ChangedAt), Disks: disks, Lost: v.Lost, StateSince: int64(v.StateSince),
+		ChangedAt: uint64(v.ChangedAt), Disks: disks, Lost: v.Lost, StateSince: int64(v.StateSince), Demoting: v.Demoting,
 	}
 	if v.IsUnmerged() {
 		encoded.FirstFormerServer, encoded.FurtherFormerServers = v.FormerServers[0], v.FormerServers[1:]
@@ -56,7 +57,7 @@ func (v *Volume) UnmarshalMsg(input []byte) ([]byte, error) {
 		return nil, fmt.Errorf("volume %d has state=%d, expected less than %d", encoded.ID, encoded.State, volumeStateCount)
 	}
 	*v = Volume{
-		ID: VolumeID(encoded.ID), State: VolumeState(encoded.State), Class: VolumeClass(encoded.Class), Lost: encoded.Lost,
+		ID: VolumeID(encoded.ID), State: VolumeState(encoded.State), Class: VolumeClass(encoded.Class), Lost: encoded.Lost, Demoting: encoded.Demoting,
 		CapacityBytes: encoded.CapacityBytes, ChangedAt: Version(encoded.ChangedAt), StateSince: ClusterTime(encoded.StateSince),
 	}
 	if len(encoded.Servers) > 0 {

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *encodedVolume) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint32(o, z.ID)
 	o = msgp.AppendUint8(o, z.State)
 	o = msgp.AppendUint8(o, z.Class)
@@ -36,6 +36,7 @@ func (z *encodedVolume) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.FurtherFormerServers {
 		o = msgp.AppendString(o, z.FurtherFormerServers[za0003])
 	}
+	o = msgp.AppendBool(o, z.Demoting)
 	return
 }
 
@@ -187,6 +188,14 @@ func (z *encodedVolume) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Demoting, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Demoting")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -209,5 +218,6 @@ func (z *encodedVolume) Msgsize() (s int) {
 	for za0003 := range z.FurtherFormerServers {
 		s += msgp.StringPrefixSize + len(z.FurtherFormerServers[za0003])
 	}
+	s += msgp.BoolSize
 	return
 }

@@ -143,18 +143,24 @@ func (d *Draft) ReplaceReplica(copied Volume, previous, next string) bool {
 
 // buildReplacement returns the volume that ReplaceReplica publishes. Its Replicas is a new list.
 func (d *Draft) buildReplacement(copied Volume, previous, next string) (replaced Volume, isValid bool) {
-	index, target := copied.findReplica(previous), d.FindStorageServer(next)
-	if !d.isUnchanged(&copied) || copied.State == VolumeOpen || index < 0 || copied.RefersTo(next) || target == nil || target.Draining {
+	index := copied.findReplica(previous)
+	if index < 0 || !d.acceptsCopy(&copied, previous, next) {
 		return Volume{}, false
 	}
-	for _, kept := range copied.Replicas {
-		if kept.Server != previous && d.FindStorageServer(kept.Server).Host == target.Host {
-			return Volume{}, false
-		}
-	}
 	copied.Replicas = slices.Clone(copied.Replicas)
-	copied.Replicas[index] = Replica{Server: next, Disk: target.DiskID}
+	copied.Replicas[index] = Replica{Server: next, Disk: d.FindStorageServer(next).DiskID}
 	return copied, true
+}
+
+// acceptsCopy reports whether the server named next may be listed beside the replicas of copied, without that on previous.
+func (d *Draft) acceptsCopy(copied *Volume, previous, next string) bool {
+	target := d.FindStorageServer(next)
+	if !d.isUnchanged(copied) || copied.State == VolumeOpen || copied.RefersTo(next) || target == nil || target.Draining {
+		return false
+	}
+	return !slices.ContainsFunc(copied.Replicas, func(kept Replica) bool {
+		return kept.Server != previous && d.FindStorageServer(kept.Server).Host == target.Host
+	})
 }
 
 // ReplaceUnreadReplica is ReplaceReplica for a copy that may lack records which only previous holds. previous becomes a former

@@ -79,6 +79,7 @@ func FuzzVolumeRoundTrips(f *testing.F) {
 // Equal and the codec name each field, and a delta omits a volume that Equal reports as unchanged.
 func TestEqualAndTheCodecCoverEveryFieldOfAVolume(t *testing.T) {
 	full := newFullVolume()
+	full.Demoting = true
 	for index := range reflect.TypeOf(full).NumField() {
 		changed, name := full, reflect.TypeOf(full).Field(index).Name
 		reflect.ValueOf(&changed).Elem().Field(index).SetZero()

@@ -16,6 +16,7 @@ func (c *LimitsChange) ApplyTo(limits *clustermap.BucketLimits) {
 	copyIfSet(&limits.CacheMinAge, c.CacheMinAge)
 	copyIfSet(&limits.ExpireAfter, c.ExpireAfter)
 	copyIfSet(&limits.QuotaBytes, c.QuotaBytes)
+	copyIfSet(&limits.CopyCount, c.CopyCount)
 }
 
 func copyIfSet[Value any](target, source *Value) {
@@ -35,6 +36,9 @@ func (c *LimitsChange) findDefect() string {
 	if size := min(limits.CacheBytes, limits.QuotaBytes); size < 0 {
 		return fmt.Sprintf("size=%d is negative", size)
 	}
+	if c.CopyCount != nil && (limits.CopyCount < clustermap.MinReplicaCount || limits.CopyCount > clustermap.MaxReplicaCount) {
+		return fmt.Sprintf("copies=%d is invalid, expected %d or %d", limits.CopyCount, clustermap.MinReplicaCount, clustermap.MaxReplicaCount)
+	}
 	return ""
 }
 
@@ -42,6 +46,7 @@ func (c *LimitsChange) listLogAttributes() (attributes []any) {
 	attributes = appendIfSet(attributes, "cache_size", c.CacheBytes)
 	attributes = appendIfSet(attributes, "cache_min_age", c.CacheMinAge)
 	attributes = appendIfSet(attributes, "expire_after", c.ExpireAfter)
+	attributes = appendIfSet(attributes, "copies", c.CopyCount)
 	return appendIfSet(attributes, "quota", c.QuotaBytes)
 }
 

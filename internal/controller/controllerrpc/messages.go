@@ -180,6 +180,7 @@ type LimitsChange struct {
 	CacheMinAge *time.Duration
 	ExpireAfter *time.Duration
 	QuotaBytes  *int64
+	CopyCount   *int `msg:",omitempty"`
 }
 
 // Permissions is what an access key may do.

@@ -1234,34 +1234,56 @@ func (z LimitUsage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LimitsChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "CacheBytes"
-	o = append(o, 0x84, 0xaa, 0x43, 0x61, 0x63, 0x68, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
-	if z.CacheBytes == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o = msgp.AppendInt64(o, *z.CacheBytes)
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.CopyCount == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "CacheMinAge"
-	o = append(o, 0xab, 0x43, 0x61, 0x63, 0x68, 0x65, 0x4d, 0x69, 0x6e, 0x41, 0x67, 0x65)
-	if z.CacheMinAge == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o = msgp.AppendDuration(o, *z.CacheMinAge)
-	}
-	// string "ExpireAfter"
-	o = append(o, 0xab, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
-	if z.ExpireAfter == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o = msgp.AppendDuration(o, *z.ExpireAfter)
-	}
-	// string "QuotaBytes"
-	o = append(o, 0xaa, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x42, 0x79, 0x74, 0x65, 0x73)
-	if z.QuotaBytes == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o = msgp.AppendInt64(o, *z.QuotaBytes)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "CacheBytes"
+		o = append(o, 0xaa, 0x43, 0x61, 0x63, 0x68, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+		if z.CacheBytes == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o = msgp.AppendInt64(o, *z.CacheBytes)
+		}
+		// string "CacheMinAge"
+		o = append(o, 0xab, 0x43, 0x61, 0x63, 0x68, 0x65, 0x4d, 0x69, 0x6e, 0x41, 0x67, 0x65)
+		if z.CacheMinAge == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o = msgp.AppendDuration(o, *z.CacheMinAge)
+		}
+		// string "ExpireAfter"
+		o = append(o, 0xab, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
+		if z.ExpireAfter == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o = msgp.AppendDuration(o, *z.ExpireAfter)
+		}
+		// string "QuotaBytes"
+		o = append(o, 0xaa, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x42, 0x79, 0x74, 0x65, 0x73)
+		if z.QuotaBytes == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o = msgp.AppendInt64(o, *z.QuotaBytes)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "CopyCount"
+			o = append(o, 0xa9, 0x43, 0x6f, 0x70, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+			if z.CopyCount == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendInt(o, *z.CopyCount)
+			}
+		}
 	}
 	return
 }
@@ -1352,6 +1374,23 @@ func (z *LimitsChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "CopyCount":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CopyCount = nil
+			} else {
+				if z.CopyCount == nil {
+					z.CopyCount = new(int)
+				}
+				*z.CopyCount, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CopyCount")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1389,6 +1428,12 @@ func (z *LimitsChange) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += msgp.Int64Size
+	}
+	s += 10
+	if z.CopyCount == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.IntSize
 	}
 	return
 }

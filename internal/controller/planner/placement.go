@@ -113,12 +113,13 @@ func isStorageFull(current *clustermap.Map, policy repairPolicy) bool {
 
 // getPartnerCounts returns the number of partners for each class, which is 0 for a class that no bucket uses.
 func getPartnerCounts(current *clustermap.Map) (counts [clustermap.ClassCount]int) {
-	for class := range clustermap.ClassCount {
-		if current.IsClassInUse(class) {
+	for class, isUsed := range current.ListUsedClasses() {
+		if isUsed && clustermap.VolumeClass(class).GetLifetimeClass() == clustermap.ClassVolatile {
+			counts[class] = volatilePartnerCount
+		} else if isUsed {
 			counts[class] = stablePartnerCount
 		}
 	}
-	counts[clustermap.ClassVolatile] = volatilePartnerCount
 	return counts
 }
 

@@ -38,17 +38,17 @@ func deferExpiring(candidates []candidate, current *clustermap.Map, counts *volu
 	var sealed [clustermap.ClassCount][]clustermap.VolumeID // Oldest first.
 	for volume := range current.Volumes.IterateVolumes() {
 		switch {
-		case volume.Class < clustermap.ClassExpiring || volume.Class >= clustermap.ClassCount:
+		case volume.Class.GetLifetimeClass() < clustermap.ClassExpiring || volume.Class >= clustermap.ClassCount:
 		case volume.State == clustermap.VolumeOpen:
 			openCounts[volume.Class]++
 		case volume.State == clustermap.VolumeSealed && counts.volumes[volume.ID].Lifetime > 0:
 			sealed[volume.Class] = append(sealed[volume.Class], volume.ID)
 		}
 	}
-	isDeferred := map[clustermap.VolumeID]bool{}
+	isDeferred, isUsed := map[clustermap.VolumeID]bool{}, current.ListUsedClasses()
 	for class, ids := range sealed {
 		for _, id := range ids[:min(len(ids), openCounts[class]+len(ids)/expiringDivisor)] {
-			isDeferred[id] = current.IsClassInUse(clustermap.VolumeClass(class))
+			isDeferred[id] = isUsed[class]
 		}
 	}
 	return slices.DeleteFunc(candidates, func(listed candidate) bool { return isDeferred[listed.volume.ID] })

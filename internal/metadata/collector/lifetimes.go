@@ -150,7 +150,7 @@ func (c *retentionChange) applyChange(draft *clustermap.Draft) {
 // updateGroups returns a new list with a group for each lifetime. ages lists all lifetimes of the cluster in
 // ascending order. Each has its own class of volumes, or shares one with its neighbors if there are too many.
 func (c *retentionChange) updateGroups(current *clustermap.Map, bucket *clustermap.Bucket, lifetimes []lifetime, ages []clustermap.ClusterTime, availableBytes *int) []clustermap.Group {
-	const classCount = int(clustermap.ClassCount - clustermap.ClassExpiring)
+	const classCount = int(clustermap.LifetimeClassCount - clustermap.ClassExpiring)
 	groups := slices.Clone(bucket.Retention.Groups)
 	for index := range groups {
 		groups[index].Class = clustermap.ClassStable

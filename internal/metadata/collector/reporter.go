@@ -112,7 +112,7 @@ func (r *reporter) reportBuckets() {
 					buckets[bucket.ID] = &bucketShare{ID: bucket.ID, OldestWrite: usage.Undated, RefreshedBefore: clustermap.EndOfTime}
 				}
 				buckets[bucket.ID].RefreshedBefore = min(buckets[bucket.ID].RefreshedBefore, r.getRefreshedBefore(markScope{shard.ID, bucket.ID}))
-				isActive := shard.Map.GetVolumeClass(bucket.ID, group.Key.Prefix) != clustermap.ClassStable
+				isActive := shard.Map.GetVolumeClass(bucket.ID, group.Key.Prefix).GetLifetimeClass() != clustermap.ClassStable
 				buckets[bucket.ID].addGroup(group, isActive, bucket.Limits.CacheBytes > 0 && bucket.Retention.GroupsChangedAt <= shard.CountedVersion)
 				if group.Key.IsUpload && bucket.Limits.CacheBytes > 0 {
 					_, byteCount := group.Slots.GetTotals()

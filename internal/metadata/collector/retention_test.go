@@ -59,7 +59,7 @@ func TestCutoffsFollowTheRulesAndNeverFall(t *testing.T) {
 	requireAge("a", 7*24*hour)
 	requireAge("abc", 2*24*hour)
 	require.Len(t, current.Buckets[0].Retention.Groups, 2, "a group that covers nothing is removed at once")
-	require.False(t, current.IsClassInUse(clustermap.ClassExpiring+1))
+	require.False(t, current.ListUsedClasses()[clustermap.ClassExpiring+1])
 }
 
 func TestInactiveGroupsAreRemovedOnlyOnceTheyAreCleared(t *testing.T) {

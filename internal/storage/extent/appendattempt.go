@@ -149,7 +149,9 @@ func (p *appendAttempt) recordDelay(now time.Duration) {
 		pending := &p.calls[index]
 		if pending.isPending() && !pending.isOverdue && age >= min(policy.hedgeDelay, policy.stallDuration) {
 			pending.isOverdue = true
-			pending.server.overdueCount.Add(1)
+			if pending.server.overdueCount.Add(1) == 1 {
+				pending.server.overdueAt = now
+			}
 		}
 		if pending.phase == phaseSent && u.isLarge && isSaturated(pending.server, now-pending.sentAt) {
 			u.permits.recordCongestion(pending.server, now)

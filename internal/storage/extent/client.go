@@ -25,7 +25,8 @@ const (
 	chunkRecordCount  = 256
 	chunkPayloadBytes = chunkRecordCount * record.PayloadSize
 
-	classCount = int(clustermap.ClassCount)
+	classCount         = int(clustermap.ClassCount)
+	lifetimeClassCount = int(clustermap.LifetimeClassCount)
 )
 
 // Errors that a Client reports, beside rpc.ErrOverloaded, object.ErrUnavailable and those of a body.

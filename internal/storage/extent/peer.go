@@ -24,18 +24,21 @@ const (
 	minReadHedgeDelay   = 10 * time.Millisecond
 	// minStallDuration is the minimum for failover from a server that answers probes, whose disk may have stalled.
 	minStallDuration = 400 * time.Millisecond
+	// outOfServiceDelay is how long a server that answers probes must complete no append before a body gets a copy less.
+	outOfServiceDelay = 2 * time.Second
 	// A server lags if it takes overdueFactor times as long as the fastest replica, and minLag longer, for maxLagCount batches in sequence.
 	minLag      = 10 * time.Millisecond
 	maxLagCount = 3
 )
 
-// rank orders storage servers and volumes by preference. Lower is better. It affects only speed.
+// rank orders storage servers and volumes by preference. Lower is better.
 type rank uint8
 
 const (
 	rankHealthy    rank = iota
 	rankSlow            // Has recently been slower than others, or is reached through a relay.
-	rankSharedZone      // Only of a volume: it has all replicas in one zone, and others do not.
+	rankSharedZone      // Only of a volume: it is in fewer zones than another one of its copy count.
+	rankFallback        // Only of a volume: it lacks a replica, and another one of its copy count does not.
 	rankFailing         // Is unreachable, has an overdue append, or has recently failed.
 )
 
@@ -59,6 +62,8 @@ type peer struct {
 	// batchLatency is that of the last batch, which the server acknowledged at batchTime.
 	batchLatency, batchTime time.Duration
 	lagCount                int
+	// overdueAt is when overdueCount last rose from 0.
+	overdueAt time.Duration
 	// batchCount is the number of batches that the server has not answered.
 	batchCount int
 	// fullUntil excludes the server's volumes after it has refused an append for lack of space. Each leaves garbage on its partner, which could fill that too.
@@ -78,6 +83,11 @@ func (p *peer) getRank(now time.Duration) rank {
 // hasFailed reports whether the server is unreachable, or has recently returned an error.
 func (p *peer) hasFailed(now time.Duration) bool {
 	return !p.health.IsReachable() || int64(now) < p.failingUntil.Load()
+}
+
+// isOutOfService reports whether the server stores no append, and is not merely slow or overloaded. It requires appender.mutex.
+func (p *peer) isOutOfService(now time.Duration) bool {
+	return p.hasFailed(now) || now < p.fullUntil || p.overdueCount.Load() > 0 && now-max(p.overdueAt, p.acknowledgedAt) >= outOfServiceDelay
 }
 
 // hasQueue reports whether the server's last batch was recent, and took at least minLag. It requires appender.mutex.

@@ -21,9 +21,9 @@ type target struct {
 	closed bool
 	// refusedUntil follows a replica's refusal. That is not final, since a replica with an older map refuses an open volume.
 	refusedUntil time.Duration
-	// bestRank is rankHealthy or rankSharedZone.
-	bestRank   rank
-	spansZones bool
+	// bestRank is rankHealthy, rankSharedZone or rankFallback.
+	bestRank  rank
+	zoneCount int
 	// batchCount is the number of batches that are in flight to the volume.
 	batchCount int
 	// Batches and large bodies use separate extents, so that a small append never queues behind a large one.
@@ -98,8 +98,8 @@ type placer struct {
 	affinities [classCount][affinityCount]affinity
 }
 
-// selectTarget returns a random one of the healthiest open volumes, preferring
-// class. It returns nil if none is at least as healthy as worst.
+// selectTarget returns a random one of the healthiest open volumes with the copy count of class, preferring
+// class itself. It returns nil if none is at least as healthy as worst.
 func (p *placer) selectTarget(class clustermap.VolumeClass, worst rank, now time.Duration) *target {
 	const sampleCount = 4
 	if preferred := p.targets[class]; len(preferred) > 0 {
@@ -110,12 +110,13 @@ func (p *placer) selectTarget(class clustermap.VolumeClass, worst rank, now time
 		}
 	}
 	var best *target
-	bestRank := worst + 1
-	for classOffset := range classCount {
-		targets := p.targets[(int(class)+classOffset)%classCount]
+	bestRank, allowsFallback := worst+1, p.allowsFallback(class, now)
+	for classOffset := range lifetimeClassCount {
+		targets := p.getTargets(class, classOffset)
 		firstIndex := int(p.runtime.Random() >> 33)
 		for index := range targets {
-			if candidate := targets[(firstIndex+index)%len(targets)]; candidate.acceptsAppends(now) && candidate.getRank(now) < bestRank {
+			candidate := targets[(firstIndex+index)%len(targets)]
+			if candidate.acceptsAppends(now) && candidate.getRank(now) < bestRank && (allowsFallback || candidate.bestRank != rankFallback) {
 				best, bestRank = candidate, candidate.getRank(now)
 			}
 		}
@@ -206,15 +207,15 @@ func (p *placer) startPiece(u *upload, selected *target) record.Address {
 	return reserved.takeAddress(u)
 }
 
-// listUsableTargets returns the open volumes without a failing server: the healthiest first, and of those the ones of class. The order is otherwise random.
+// listUsableTargets returns the open volumes that have all replicas and no failing server: the healthiest first, and of those the ones of class. The order is otherwise random.
 func (p *placer) listUsableTargets(class clustermap.VolumeClass, now time.Duration) (usable []*target) {
-	for classOffset := range classCount {
-		if targets := p.targets[(int(class)+classOffset)%classCount]; len(targets) > 0 {
+	for classOffset := range lifetimeClassCount {
+		if targets := p.getTargets(class, classOffset); len(targets) > 0 {
 			firstIndex := p.runtime.Random() % uint64(len(targets))
 			usable = append(append(usable, targets[firstIndex:]...), targets[:firstIndex]...)
 		}
 	}
-	usable = slices.DeleteFunc(usable, func(candidate *target) bool { return !candidate.isUsable(now) })
+	usable = slices.DeleteFunc(usable, func(candidate *target) bool { return !candidate.isUsable(now) || candidate.bestRank == rankFallback })
 	slices.SortStableFunc(usable, func(left, right *target) int { return cmp.Compare(left.getRank(now), right.getRank(now)) })
 	return usable
 }

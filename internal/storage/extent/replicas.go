@@ -28,7 +28,12 @@ func (r *replicaServers) isComplete() bool {
 	return r.count > 0 && !slices.Contains(r.getServers(), nil)
 }
 
-// spansZones reports whether the loss of any one zone leaves a replica.
-func (r *replicaServers) spansZones() bool {
-	return r.isComplete() && slices.ContainsFunc(r.getServers(), func(server *clustermap.StorageServer) bool { return server.Zone != r.servers[0].Zone })
+// countZones returns the number of zones that have a replica. It requires isComplete.
+func (r *replicaServers) countZones() (zoneCount int) {
+	for index, server := range r.getServers() {
+		if !slices.ContainsFunc(r.servers[:index], func(other *clustermap.StorageServer) bool { return other.Zone == server.Zone }) {
+			zoneCount++
+		}
+	}
+	return zoneCount
 }

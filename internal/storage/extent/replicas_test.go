@@ -1,11 +1,13 @@
 package extent_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/storage/extent"
 	"tenure/internal/storage/extent/extenttest"
 	"tenure/internal/storage/record"
@@ -75,4 +77,52 @@ func TestVerificationCoversEachOfThreeReplicas(t *testing.T) {
 		}
 		require.Equal(t, []bool{false}, c.Client.FindIntactPieces(pieces))
 	})
+}
+
+// runWithFallback calls test with open volumes of two copies, of three, and of three that lacks the replica of the last server.
+func runWithFallback(t *testing.T, test func(c *extenttest.Cluster, writeCopies func(copyCount int) clustermap.VolumeID, two, three, fallback clustermap.VolumeID)) {
+	extenttest.Run(t, 1, 3, func(c *extenttest.Cluster) {
+		two, three, fallback := c.AddVolume(0, 1), c.AddVolume(0, 1, 2), c.AddVolume(0, 1)
+		c.ChangeVolume(three, func(volume *clustermap.Volume) { volume.Class = clustermap.ClassVolatile.WithCopyCount(3) })
+		c.ChangeVolume(fallback, func(volume *clustermap.Volume) { volume.Class = clustermap.ClassStable.WithCopyCount(3) })
+		test(c, func(copyCount int) clustermap.VolumeID {
+			pieces, err := c.Client.Write(strings.NewReader("body"), 4, clustermap.ClassStable.WithCopyCount(copyCount))
+			require.NoError(t, err)
+			return pieces[0].Volume
+		}, two, three, fallback)
+	})
+}
+
+func TestBodyGetsThreeCopiesWhileThreeServersWork(t *testing.T) {
+	runWithFallback(t, func(c *extenttest.Cluster, writeCopies func(int) clustermap.VolumeID, two, three, _ clustermap.VolumeID) {
+		for _, delay := range []time.Duration{0, 1500 * time.Millisecond, 0} {
+			delayDisk(c.Servers[2], storagetest.OperationSync, func() time.Duration { return delay })
+			for range 5 {
+				require.Equal(t, three, writeCopies(3), "delay=%v", delay)
+				require.Equal(t, two, writeCopies(2))
+			}
+		}
+	})
+}
+
+func TestBodyGetsTwoCopiesWhileTheThirdServerIsOutOfService(t *testing.T) {
+	faults := map[string]func(*extenttest.Server){
+		"crash": func(server *extenttest.Server) { server.Process.Crash() },
+		"pause": func(server *extenttest.Server) { server.Process.Pause() },
+		"stall": func(server *extenttest.Server) {
+			delayDisk(server, storagetest.OperationSync, func() time.Duration { return time.Hour })
+		},
+	}
+	for name, injectFault := range faults {
+		runWithFallback(t, func(c *extenttest.Cluster, writeCopies func(int) clustermap.VolumeID, _, three, fallback clustermap.VolumeID) {
+			require.Equal(t, three, writeCopies(3))
+			injectFault(c.Servers[2])
+			for range 20 {
+				startedAt := c.Now()
+				require.Equal(t, fallback, writeCopies(3), name)
+				require.Less(t, c.Now()-startedAt, 3*time.Second, name)
+				c.Sleep(500 * time.Millisecond)
+			}
+		})
+	}
 }

@@ -97,7 +97,7 @@ func (p retryPolicy) decideRetry(history attemptHistory, calls []callObservation
 	case history.count > 2 && age < history.latestAt-history.firstAt:
 		return retryDecision{} // Three slow volumes suggest that all are slow. Each further one may need new connections, so the waits double.
 	case worst == diagnosisStalled:
-		return retryDecision{isDue: true, worstRank: rankSharedZone}
+		return retryDecision{isDue: true, worstRank: rankFallback}
 	case age >= p.hedgeDelay:
 		return retryDecision{isDue: true, worstRank: rankHealthy, isHedge: true}
 	}

@@ -3,6 +3,7 @@ package extent
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
 )
@@ -49,22 +50,46 @@ func (p *placer) updateTarget(volume *clustermap.Volume, isOpen bool) {
 		*targets = slices.Insert(*targets, index, &target{volume: volume.ID, capacityBytes: volume.CapacityBytes})
 	}
 	open := (*targets)[index]
-	open.servers, open.spansZones = make([]*peer, replicas.count), replicas.spansZones()
+	open.servers, open.zoneCount = make([]*peer, replicas.count), replicas.countZones()
 	for replicaIndex, server := range replicas.getServers() {
 		open.servers[replicaIndex] = p.peers.getPeer(server)
 	}
 }
 
-// rankTargets gives the targets within one zone rankSharedZone, if any other spans zones.
+// rankTargets compares each target with the best of its copy count, in the numbers of replicas and of zones.
 func (p *placer) rankTargets() {
-	hasSpanningTarget := slices.ContainsFunc(p.targets[:], func(targets []*target) bool {
-		return slices.ContainsFunc(targets, func(open *target) bool { return open.spansZones })
-	})
-	for _, targets := range p.targets {
+	for classes := range slices.Chunk(p.targets[:], lifetimeClassCount) {
+		targets, maxReplicaCount, maxZoneCount := slices.Concat(classes...), 0, 0
 		for _, open := range targets {
-			if open.bestRank = rankHealthy; hasSpanningTarget && !open.spansZones {
+			maxReplicaCount, maxZoneCount = max(maxReplicaCount, len(open.servers)), max(maxZoneCount, open.zoneCount)
+		}
+		for _, open := range targets {
+			switch {
+			case len(open.servers) < maxReplicaCount:
+				open.bestRank = rankFallback
+			case open.zoneCount < maxZoneCount:
 				open.bestRank = rankSharedZone
+			default:
+				open.bestRank = rankHealthy
 			}
 		}
 	}
+}
+
+// getTargets returns the targets of the class that is offset classes after class, among those of its copy count (R39).
+func (p *placer) getTargets(class clustermap.VolumeClass, offset int) []*target {
+	return p.targets[(class + clustermap.VolumeClass(offset)).WithCopyCount(class.GetCopyCount())]
+}
+
+// allowsFallback reports whether every target with the copy count of class lacks a replica, or has a server that is out of service.
+// One that is only slow, overloaded or about to be replaced is waited for.
+func (p *placer) allowsFallback(class clustermap.VolumeClass, now time.Duration) bool {
+	for classOffset := range lifetimeClassCount {
+		for _, open := range p.getTargets(class, classOffset) {
+			if open.bestRank != rankFallback && !slices.ContainsFunc(open.servers, func(server *peer) bool { return server.isOutOfService(now) }) {
+				return false
+			}
+		}
+	}
+	return true
 }

@@ -91,7 +91,7 @@ func (c *Client) writeSmallBody(body io.Reader, size int, class clustermap.Volum
 		return nil, write.err
 	}
 	piece.Volume, piece.Extent, piece.Offset = write.address.Volume, write.address.Extent, write.address.Index*record.PayloadSize+int64(write.offset)
-	if class == clustermap.ClassVolatile && c.cache.isCacheable(piece) && !isSuperseded(body) { // The next writer of a replaced key reads it first.
+	if class.GetLifetimeClass() == clustermap.ClassVolatile && c.cache.isCacheable(piece) && !isSuperseded(body) { // The next writer of a replaced key reads it first.
 		c.cache.addBody(piece, bytes.Clone(write.data))
 	}
 	return []object.Piece{piece}, nil
