@@ -53,7 +53,12 @@ func (s *shard) commitCheckpoint(shardIndex *index.Index, final bool, throttle f
 func (s *shard) commitManifest(shardIndex *index.Index, manifest string, replayStart uint64, inherited []commitlog.Range, flushedBytes uint64) error {
 	log := s.owner.log
 	checkpoint := clustermap.Checkpoint{Shard: s.id, Epoch: s.epoch, Manifest: manifest}
-	if err := log.WaitForCommit(log.SetCheckpoint(commitlog.Checkpoint{Checkpoint: checkpoint, ReplayStart: replayStart, Inherited: inherited})); err != nil {
+	setCheckpoint := log.SetCheckpoint
+	// A handoff waits for its checkpoints, and a sealed log is retired only after the observed checkpoint of each successor (R35).
+	if s.getState() == stateServing && !s.releaseRequested.Load() && !s.needsSealedLogs.Load() {
+		setCheckpoint = log.SetObservedCheckpoint
+	}
+	if err := log.WaitForCommit(setCheckpoint(commitlog.Checkpoint{Checkpoint: checkpoint, ReplayStart: replayStart, Inherited: inherited})); err != nil {
 		return err
 	}
 	shardIndex.MarkCommitted(manifest)

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -148,6 +149,17 @@ func (s *serverState) notifyReportListener() {
 
 func (s *Server) chooseIncarnation() {
 	s.incarnation.Store(uint64(commitlog.DrawIncarnation(s.Endpoint.Runtime, s.BackendHints)))
+}
+
+// PrepareMap lets the cluster witnesses observe next before any decision depends on it (R35). It blocks for a bounded time.
+// A map that moves a shard or changes a member is not delayed, since requests may wait for it.
+func (s *Server) PrepareMap(known, next *clustermap.Map) {
+	hasSameOwners := slices.EqualFunc(known.Shards, next.Shards, func(before, after clustermap.Shard) bool {
+		return before.Epoch == after.Epoch && before.Releasing == after.Releasing
+	})
+	if active := s.owner.Load(); active != nil && hasSameOwners && len(known.Members) == len(next.Members) && known.Controller == next.Controller {
+		active.log.ObserveMap(next)
+	}
 }
 
 // followMap starts, updates or replaces the incarnation. Only one goroutine calls it.

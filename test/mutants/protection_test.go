@@ -8,6 +8,7 @@ func init() {
 		journalTest  = "TestAcknowledgedCopiesOutlastPowerLossesAndDiskErrorsUntilTheyAreObserved"
 		quorumTest   = "TestSealAwaitsTheWitnessesThatMayHoldTheOnlyCopies"
 		protection   = "metadata/commitlog/protection.go"
+		rounds       = "metadata/commitlog/rounds.go"
 		copies       = "metadata/commitlog/copies.go"
 		fetch        = "cluster/logwitness/fetch.go"
 		journal      = "cluster/logwitness/journal.go"
@@ -40,11 +41,13 @@ func init() {
 		"if sequence > p.protected && first.needsProtection {",
 		"if sequence > p.protected && first.needsProtection && !slices.ContainsFunc(l.pending, func(b *pendingBatch) bool { return b.copyState == copySynced }) {"))
 	registerDirected("TestBatchOfAnUnobservedIndexAwaitsARound",
-		newMutant(35, "a batch is copied before its index is observed", protection, "l.tableSequence <= p.observed && ", ""))
+		newMutant(35, "a batch is copied before its index is observed", protection, "p.indexSequence <= p.observed && ", ""))
+	registerDirected("TestCheckpointWhoseEarlyRoundFailsAwaitsAnother",
+		newMutant(35, "a failed round observes an index", rounds, "l.isBusy() && l.runRound(l.getMap())", "l.isBusy() && (l.runRound(l.getMap()) || true)"))
 	const mapTest = "TestBatchesOfAnUnobservedMapEachAwaitARoundThatFollowsTheirPut"
 	registerDirected(mapTest, newMutant(35, "a batch is copied before its map is observed", protection, "mapVersion <= p.observedMapVersion && ", ""))
-	registerDirected(mapTest, newMutant(35, "a round observes the puts that end during it", protection,
-		"if p.attempted = coveredPrefix;", "coveredPrefix = l.writtenPrefix\n\tif p.attempted = coveredPrefix;"))
+	registerDirected(mapTest, newMutant(35, "a round observes the puts that end during it", rounds,
+		"if l.statistics.RoundCount++;", "coveredPrefix = l.writtenPrefix\n\tif l.statistics.RoundCount++;"))
 	for _, m := range []mutant{
 		newMutant(35, "no round follows a seal", copies, "s.witnesses.RecordChange()", ""),
 		newMutant(35, "a seal reads no copy", "metadata/commitlog/seal.go", "err != nil || hasSameBoots ||", "err != nil || true || hasSameBoots ||"),

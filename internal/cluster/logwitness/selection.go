@@ -22,6 +22,8 @@ const (
 	// A penalty lasts for minPenalty, and twice as long as the last one if that has ended less than maxPenalty ago.
 	minPenalty = time.Second
 	maxPenalty = 32 * time.Second
+	// demotionTime is how long after its penalty a server is taken only if the list needs it. Each change of a list makes answers wait for rounds.
+	demotionTime = 5 * time.Minute
 )
 
 // Selection is a List, and the means to call its witnesses.
@@ -55,6 +57,9 @@ func (s *selector) addPenalty(name string, now time.Duration, hasFailed bool) {
 	if isKnown && now < last.endTime && (last.hasFailed || !hasFailed) {
 		return
 	}
+	if now > last.endTime+maxPenalty {
+		last.duration = 0
+	}
 	duration := min(max(2*last.duration, minPenalty), maxPenalty)
 	s.penalties[name], s.expiryTime = penalty{endTime: now + duration, duration: duration, hasFailed: hasFailed}, now
 }
@@ -78,7 +83,7 @@ func (c *Client) SelectWitnesses(partition backend.Partition) *Selection {
 // Those on replicaHosts come last, since a snapshot of such a host would roll back a replica and a copy together.
 func (s *selector) listServers(replicaHosts []string, now time.Duration) []*clustermap.StorageServer {
 	s.expiryTime = sched.Forever
-	maps.DeleteFunc(s.penalties, func(_ string, ended penalty) bool { return now > ended.endTime+maxPenalty })
+	maps.DeleteFunc(s.penalties, func(_ string, ended penalty) bool { return now > ended.endTime+demotionTime })
 	var fast, slow []*clustermap.StorageServer
 	listCount := 1 + max(len(s.source.Members)-1, 0)/logsPerList
 	ranks, seed := map[string]uint64{}, xxh3.HashString(s.partition.Name)%uint64(listCount)
@@ -87,10 +92,14 @@ func (s *selector) listServers(replicaHosts []string, now time.Duration) []*clus
 		if listed.Lost || listed.Draining || listed.Failed {
 			continue
 		}
-		if ranks[listed.Name] = xxh3.HashStringSeed(listed.Name, seed) >> 1; slices.Contains(replicaHosts, listed.Host) {
+		if ranks[listed.Name] = xxh3.HashStringSeed(listed.Name, seed) >> 2; slices.Contains(replicaHosts, listed.Host) {
 			ranks[listed.Name] |= 1 << 63
 		}
-		if current, isKnown := s.penalties[listed.Name]; !isKnown || now >= current.endTime {
+		current, isKnown := s.penalties[listed.Name]
+		if isKnown {
+			ranks[listed.Name] |= 1 << 62
+		}
+		if !isKnown || now >= current.endTime {
 			fast = append(fast, listed)
 		} else if s.expiryTime = min(s.expiryTime, current.endTime); !current.hasFailed {
 			slow = append(slow, listed)

@@ -38,6 +38,8 @@ type Options struct {
 	Exit func(reason error)
 	// CheckFirstMap, if set, must succeed before the Watcher has any map. It may block.
 	CheckFirstMap func(loaded *clustermap.Map) error
+	// PrepareMap, if set, runs before next replaces known. It may block for a bounded time, and must not wait for a map.
+	PrepareMap func(known, next *clustermap.Map)
 }
 
 // GetDefaultOptions returns the default Options.
@@ -148,6 +150,9 @@ func (w *Watcher) readNewestMap() {
 	}
 	if errors.Is(err, clustermap.ErrOtherHistory) && w.options.Exit != nil {
 		w.options.Exit(fmt.Errorf("%w; start this node again", err))
+	}
+	if err == nil && known != nil && loaded != known && w.options.PrepareMap != nil {
+		w.options.PrepareMap(known, loaded)
 	}
 	if err == nil {
 		w.current.Store(loaded)

@@ -50,10 +50,14 @@ func (p *Publisher) CountWitnesses(current *clustermap.Map) int {
 // RecordChange is RecordCommit for a write of the controller.
 func (p *Publisher) RecordChange() { p.RecordCommit(p.GetIncarnation()) }
 
-// RecordCommit returns once most witnesses have stored the Client's observations, or no other one can be expected to.
-// An answer also depends on the map and on the index, so it sends those of every replica set that has changed.
+// RecordCommit is RecordForMap with the current map.
 func (p *Publisher) RecordCommit(incarnation clustermap.IncarnationID) (isRecorded bool) {
-	current := p.Watcher.GetMap()
+	return p.RecordForMap(incarnation, p.Watcher.GetMap())
+}
+
+// RecordForMap returns once most witnesses of current have stored the Client's observations, or no other one can be expected to.
+// An answer also depends on the map and on the index, so it sends those of every replica set that has changed.
+func (p *Publisher) RecordForMap(incarnation clustermap.IncarnationID, current *clustermap.Map) (isRecorded bool) {
 	if current == nil {
 		return false
 	}

@@ -39,8 +39,8 @@ type Options struct {
 	MaxConcurrentPuts int
 	// OverlapDelay is the age from which an uncommitted batch no longer holds back the next. No timer enforces it.
 	OverlapDelay time.Duration
-	// RecordCommit, if set, runs a round of the cluster witnesses (R35). It blocks for a bounded time.
-	RecordCommit func(incarnation clustermap.IncarnationID) (isRecorded bool)
+	// RecordCommit, if set, runs a round of the cluster witnesses of current (R35), which is nil without LogWitnesses. It blocks for a bounded time.
+	RecordCommit func(incarnation clustermap.IncarnationID, current *clustermap.Map) (isRecorded bool)
 	// LogWitnesses, if set, spares most batches that round. It requires RecordCommit.
 	LogWitnesses *logwitness.Client
 }
@@ -213,7 +213,10 @@ func (l *Log) GetOpenSequence() uint64 {
 
 // SetCheckpoint replaces a shard's checkpoint, and returns the batch that will record it.
 // A shard needs a checkpoint before its first Append.
-func (l *Log) SetCheckpoint(checkpoint Checkpoint) uint64 {
+func (l *Log) SetCheckpoint(checkpoint Checkpoint) uint64 { return l.setCheckpoint(checkpoint, false) }
+
+// setCheckpoint requires, if isObserved, that a round has started after the puts of the checkpoint's index, and has succeeded.
+func (l *Log) setCheckpoint(checkpoint Checkpoint, isObserved bool) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if index, found := findCheckpoint(l.table, checkpoint.Shard); found {
@@ -223,7 +226,9 @@ func (l *Log) SetCheckpoint(checkpoint Checkpoint) uint64 {
 		checkpoint.ReplayStart = max(checkpoint.ReplayStart, l.getOpenSequence())
 		l.table = slices.Insert(l.table, index, checkpoint)
 	}
-	l.tableSequence = l.getOpenSequence()
+	if l.tableSequence = l.getOpenSequence(); !isObserved {
+		l.protection.indexSequence = l.tableSequence
+	}
 	l.requireOpenBatch()
 	return l.tableSequence
 }
@@ -234,7 +239,7 @@ func (l *Log) RemoveCheckpoint(shard clustermap.ShardID) {
 	defer l.mutex.Unlock()
 	if index, found := findCheckpoint(l.table, shard); found {
 		l.table = slices.Delete(l.table, index, index+1)
-		l.tableSequence = l.getOpenSequence()
+		l.tableSequence, l.protection.indexSequence = l.getOpenSequence(), l.getOpenSequence()
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 // This file holds back the answers of a batch until it is protected against a rollback of the backend (R35).
 // Most batches are copied to the log witnesses beside their put. The others need a round of the cluster witnesses after it.
+// A busy log runs its routine rounds before any batch depends on them, so that no answer waits for one: see rounds.go.
 
 const (
 	// maxUnobservedAge bounds the time for which a log holds segments of its witnesses' journals while no new map causes a round.
@@ -33,10 +34,17 @@ type protection struct {
 	// The headers from selectionSequence on name selection, which may be nil.
 	selection         *logwitness.Selection
 	selectionSequence uint64
-	// sentSequence is the last batch whose copy was sent, to sentSelection. unobservedBytes were sent since the start of the last successful round.
-	sentSelection   *logwitness.Selection
-	sentSequence    uint64
-	unobservedBytes int
+	// indexSequence is the last batch with a checkpoint whose index no earlier round had observed.
+	indexSequence uint64
+	// sentSequence is the last batch whose copy was sent, to sentSelection.
+	sentSelection *logwitness.Selection
+	sentSequence  uint64
+	// sentBytes is the size of all copies. observedBytes is its value at the start of the last successful round.
+	sentBytes, observedBytes int
+	// busyUntil is busyDuration after the last batch with records.
+	busyUntil time.Duration
+	// isRenewing is set while a task is in renewObservation.
+	isRenewing bool
 	// isRunning is set while a task is in runRounds, where copyEnded wakes it.
 	isRunning bool
 	copyEnded sched.Signal
@@ -60,10 +68,13 @@ func (l *Log) planCopy(closed *pendingBatch, batchHeader *header, selection *log
 	if witnesses == nil {
 		return nil
 	}
+	if len(closed.records) > 0 {
+		p.busyUntil = l.runtime.Now() + busyDuration
+	}
 	// A seal puts a copy into a backend that holds only what is observed. So that must include the maps and the indexes to which the batch refers.
 	mapVersion := witnesses.Watcher.GetMap().Version
-	mayCopy := mapVersion <= p.observedMapVersion && l.tableSequence <= p.observed && p.protected >= l.released &&
-		len(closed.records) <= witnesses.GetMaxBatchBytes() && p.unobservedBytes < witnesses.GetMaxUnobservedBytes() &&
+	mayCopy := mapVersion <= p.observedMapVersion && p.indexSequence <= p.observed && p.protected >= l.released &&
+		len(closed.records) <= witnesses.GetMaxBatchBytes() && p.sentBytes-p.observedBytes < witnesses.GetMaxUnobservedBytes() &&
 		l.runtime.Now()-p.observedTime < maxUnobservedAge
 	if isEmpty && !mayCopy { // The log stops using its witnesses until it has a decision, so an idle one costs them nothing.
 		selection = nil
@@ -82,7 +93,10 @@ func (l *Log) planCopy(closed *pendingBatch, batchHeader *header, selection *log
 		return nil
 	}
 	closed.copyState, closed.needsProtection = copyPending, true
-	p.sentSelection, p.sentSequence, p.unobservedBytes = selection, batchHeader.Sequence, p.unobservedBytes+len(closed.records)+entryOverheadBytes
+	p.sentSelection, p.sentSequence, p.sentBytes = selection, batchHeader.Sequence, p.sentBytes+len(closed.records)+entryOverheadBytes
+	if !isEmpty {
+		l.startRenewalOfObservation()
+	}
 	return &logwitness.AppendRequest{Incarnation: l.incarnation, MapVersion: mapVersion, Sequence: batchHeader.Sequence, Observed: p.observed}
 }
 
@@ -126,49 +140,4 @@ func (l *Log) releaseBatches() {
 		}
 	}
 	l.startChecker()
-}
-
-// runRounds returns once every written batch is released. It starts a round for one that has no copy, or whose copy is late.
-func (l *Log) runRounds() {
-	p := &l.protection
-	for l.mutex.Lock(); l.released < l.writtenPrefix; l.mutex.Lock() {
-		var delay time.Duration
-		if l.released < p.attempted {
-			delay = sched.Forever
-		} else if l.isAwaitingCopy() {
-			delay = l.pending[0].copyLateTime - l.runtime.Now()
-		}
-		l.mutex.Unlock()
-		if delay > 0 {
-			p.copyEnded.Wait(delay)
-		} else {
-			l.runRound()
-		}
-	}
-	p.isRunning = false
-	l.mutex.Unlock()
-}
-
-// runRound tells the cluster witnesses of the batches that are put, and of what the owner has read and written before them.
-func (l *Log) runRound() {
-	p, witnesses := &l.protection, l.options.LogWitnesses
-	var mapVersion clustermap.Version
-	if witnesses != nil {
-		mapVersion = witnesses.Watcher.GetMap().Version
-	}
-	l.mutex.Lock()
-	coveredPrefix, coveredBytes := l.writtenPrefix, p.unobservedBytes
-	l.mutex.Unlock()
-	isRecorded := l.options.RecordCommit(l.incarnation)
-	if isRecorded && witnesses != nil {
-		witnesses.SetObserved(l.incarnation, coveredPrefix)
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.statistics.RoundCount++
-	if p.attempted = coveredPrefix; isRecorded {
-		p.observed, p.observedMapVersion, p.protected = coveredPrefix, mapVersion, max(p.protected, coveredPrefix)
-		p.unobservedBytes, p.observedTime = p.unobservedBytes-coveredBytes, l.runtime.Now()
-	}
-	l.releaseBatches()
 }

@@ -91,10 +91,10 @@ func (f *protectionFixture) Put(partition backend.Partition, key string, value [
 	return f.Backend.Put(partition, key, value)
 }
 
-func (f *protectionFixture) recordCommit(clustermap.IncarnationID) bool {
+func (f *protectionFixture) recordCommit(clustermap.IncarnationID, *clustermap.Map) bool {
 	count := len(f.puts)
 	if f.owner.Sleep(f.DrawDuration(f.roundDelay/2, f.roundDelay)); !f.isRoundFailing {
-		f.recordedCount = count
+		f.recordedCount = max(f.recordedCount, count)
 	}
 	return !f.isRoundFailing
 }

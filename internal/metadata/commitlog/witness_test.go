@@ -17,7 +17,7 @@ func TestOnlyTheAnswersOfABatchWaitForItsWitnesses(t *testing.T) {
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		const witnessDelay = 2 * time.Second
 		process, options := s.StartProcess("owner"), GetDefaultOptions()
-		options.RecordCommit = func(clustermap.IncarnationID) bool {
+		options.RecordCommit = func(clustermap.IncarnationID, *clustermap.Map) bool {
 			process.Sleep(witnessDelay)
 			return true
 		}

@@ -143,6 +143,12 @@ type Metadata struct {
 func StartMetadata(ctx context.Context, environment Environment, options Options) *Metadata {
 	store := breaker.New(environment.Endpoint, environment.Backend, environment.Logger)
 	environment.Backend = store
+	var server atomic.Pointer[metadata.Server]
+	options.Watcher.PrepareMap = func(known, next *clustermap.Map) {
+		if started := server.Load(); started != nil {
+			started.PrepareMap(known, next)
+		}
+	}
 	started := &Metadata{Follower: StartFollower(ctx, environment, options)}
 	store.Start(ctx, started.Watcher, environment.Node.Name)
 	if environment.BackendClient != nil {
@@ -151,12 +157,11 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	}
 	identity.ServeWatcher(environment.Endpoint, started.Watcher)
 	mapstore.HandleRelayedReads(environment.Endpoint, environment.Backend)
-	var server atomic.Pointer[metadata.Server]
 	var recordChange func()
 	if environment.BackendClient != nil {
 		publisher := startPublisher(ctx, environment, started.Watcher, &server, options)
 		recordChange = publisher.RecordChange
-		options.Metadata.Log.RecordCommit = publisher.RecordCommit
+		options.Metadata.Log.RecordCommit = publisher.RecordForMap
 		options.Metadata.Log.LogWitnesses = logwitness.NewClient(logwitness.ClientDependencies{
 			Endpoint: environment.Endpoint, Watcher: started.Watcher, Backend: environment.BackendClient, ClusterWitnesses: publisher,
 		}, options.LogWitness)
