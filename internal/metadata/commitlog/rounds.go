@@ -93,7 +93,7 @@ func (l *Log) SetObservedCheckpoint(checkpoint Checkpoint) uint64 {
 // startRenewalOfObservation starts a round before the age or the size of the unobserved copies stops the copying. It requires l.mutex.
 func (l *Log) startRenewalOfObservation() {
 	p := &l.protection
-	if p.isRenewing || l.runtime.Now()-p.observedTime < renewalAge && p.sentBytes-p.observedBytes < l.options.LogWitnesses.GetMaxUnobservedBytes()*3/4 {
+	if p.isRenewing || l.runtime.Now()-p.observedTime < renewalAge && p.sentBytes-p.observedBytes < l.options.LogWitnesses.GetMaxUnobservedBytes()/2 {
 		return
 	}
 	p.isRenewing = true
