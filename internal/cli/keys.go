@@ -60,7 +60,7 @@ func newKeyCreateCommand() *cobra.Command {
 		if err := changeAccessKey(c, id, func(string) error { return c.ControllerClient.CreateAccessKey(key) }); err != nil {
 			return err
 		}
-		warnAboutMissingBuckets(c, permissions)
+		warnAboutMissingBuckets(c, permissions.Grants)
 		return printCredentials(c, id, secret, *useJSON)
 	})
 }
@@ -78,7 +78,7 @@ func newKeyUpdateCommand() *cobra.Command {
 		}
 		err := changeAccessKey(c, c.arguments[0], func(id string) error { return c.ControllerClient.UpdateAccessKey(id, permissions, expiresAt) })
 		if err == nil && permissions != nil {
-			warnAboutMissingBuckets(c, permissions)
+			warnAboutMissingBuckets(c, permissions.Grants)
 		}
 		return err
 	})
@@ -141,27 +141,37 @@ var errAmbiguousPermissions = errors.New("pass either --admin, or at least one -
 
 // addPermissionFlags returns a function that parses the flags. Its result is nil if none is set.
 func addPermissionFlags(command *cobra.Command) func() (*controllerrpc.Permissions, error) {
-	flags := command.Flags()
-	readable := flags.StringArray("read", nil, "allow reads in BUCKET or BUCKET/PREFIX; the bucket '*' means all (repeatable)")
-	writable := flags.StringArray("write", nil, "allow reads and writes in BUCKET or BUCKET/PREFIX (repeatable)")
-	administrator := flags.Bool("admin", false, "allow everything, including deletion under a create-only rule")
-	parseGrantedScope := addPartialPrefixFlag(command)
+	getGrants := addGrantFlags(command)
+	administrator := command.Flags().Bool("admin", false, "allow everything, including deletion under a create-only rule")
 	return func() (*controllerrpc.Permissions, error) {
-		permissions := &controllerrpc.Permissions{Administrator: *administrator}
-		for index, scope := range slices.Concat(*readable, *writable) {
-			bucket, prefix, err := parseGrantedScope(scope)
-			if err != nil {
-				return nil, err
-			}
-			permissions.Grants = append(permissions.Grants, clustermap.Grant{Bucket: bucket, Prefix: prefix, Writable: index >= len(*readable)})
-		}
-		switch hasGrants := len(permissions.Grants) > 0; {
+		grants, err := getGrants()
+		permissions := &controllerrpc.Permissions{Administrator: *administrator, Grants: grants}
+		switch hasGrants := len(grants) > 0; {
+		case err != nil:
+			return nil, err
 		case *administrator && hasGrants:
 			return nil, errAmbiguousPermissions
 		case *administrator || hasGrants:
 			return permissions, nil
 		}
 		return nil, nil
+	}
+}
+
+// addGrantFlags returns a function that parses --read and --write.
+func addGrantFlags(command *cobra.Command) func() ([]clustermap.Grant, error) {
+	readable := command.Flags().StringArray("read", nil, "allow reads in BUCKET or BUCKET/PREFIX; the bucket '*' means all (repeatable)")
+	writable := command.Flags().StringArray("write", nil, "allow reads and writes in BUCKET or BUCKET/PREFIX (repeatable)")
+	parseGrantedScope := addPartialPrefixFlag(command)
+	return func() (grants []clustermap.Grant, err error) {
+		for index, scope := range slices.Concat(*readable, *writable) {
+			bucket, prefix, err := parseGrantedScope(scope)
+			if err != nil {
+				return nil, err
+			}
+			grants = append(grants, clustermap.Grant{Bucket: bucket, Prefix: prefix, Writable: index >= len(*readable)})
+		}
+		return grants, nil
 	}
 }
 
@@ -235,9 +245,9 @@ func printCredentials(c adminContext, id string, secret clustermap.Secret, useJS
 }
 
 // warnAboutMissingBuckets uses the map that reflects the preceding change.
-func warnAboutMissingBuckets(c adminContext, permissions *controllerrpc.Permissions) {
+func warnAboutMissingBuckets(c adminContext, grants []clustermap.Grant) {
 	reported := map[string]bool{"*": true}
-	for _, grant := range permissions.Grants {
+	for _, grant := range grants {
 		if !reported[grant.Bucket] && c.Watcher.GetMap().FindBucketByName(grant.Bucket) == nil {
 			reported[grant.Bucket] = true
 			fmt.Fprintf(c.progress, "tenure: warning: bucket %q does not exist; the grant applies once it is created\n", grant.Bucket)

@@ -77,6 +77,8 @@ func newRootCommand(version string) *cobra.Command {
 		newMergeDisksCommand(),
 		newFsckCommand(),
 		newKeyCommand(),
+		newJobRoleCommand(),
+		newCredentialsCommand(),
 		newRuleCommand(),
 		newBucketCommand(),
 		newPublicCommand(),

@@ -61,7 +61,7 @@ func (e *changeExecutor) handleChange(change *controllerrpc.Change) (*controller
 	}
 	e.logChange("administrative change decided", change, "outcome", cmp.Or(refusal, "applied"), "map_version", published.Version)
 	// An operator who repeats a deletion that timed out learns that the entry is absent, and must not learn it before the owners.
-	isAbsent := refusal == controllerrpc.ErrNoSuchAccessKey.Code || refusal == controllerrpc.ErrNoSuchPrefix.Code
+	isAbsent := refusal == controllerrpc.ErrNoSuchAccessKey.Code || refusal == controllerrpc.ErrNoSuchPrefix.Code || refusal == controllerrpc.ErrNoSuchRole.Code
 	// A rotation with an overlap revokes nothing, and a failed wait would keep its new secret from the operator.
 	hasOverlap := change.AccessKey != nil && change.AccessKey.Overlap > 0
 	if handler.waitsForOwners && !hasOverlap && (refusal == "" || isAbsent) {

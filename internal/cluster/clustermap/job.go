@@ -25,7 +25,8 @@ const (
 // Claims holds the values of one verified identity token. Only a name with ElementSuffix occurs more than once.
 type Claims []Claim
 
-func (c Claims) findValue(name string) (value string, found bool) {
+// FindValue returns the claim with that name.
+func (c Claims) FindValue(name string) (value string, found bool) {
 	if index := slices.IndexFunc(c, func(claim Claim) bool { return claim.Name == name }); index >= 0 {
 		return c[index].Value, true
 	}
@@ -83,7 +84,7 @@ func (r *Role) AdmitJob(token Claims) (Job, error) {
 	}
 	var nameItems, items []string
 	for _, name := range append([]string{SubjectClaim}, r.JobClaims...) {
-		value, _ := token.findValue(name)
+		value, _ := token.FindValue(name)
 		if value == "" {
 			return "", fmt.Errorf("the token has no claim %q, with which the role names a job", name)
 		}
@@ -119,7 +120,7 @@ func (r *Role) DeriveKey(job Job) *AccessKey {
 
 // selectTrustedClaims returns the claims that satisfy the subjects, conditions and keys of r, or an error if one of these is not satisfied.
 func (r *Role) selectTrustedClaims(claims Claims) (selected Claims, err error) {
-	subject, _ := claims.findValue(SubjectClaim)
+	subject, _ := claims.FindValue(SubjectClaim)
 	if !slices.ContainsFunc(r.Subjects, func(pattern string) bool { return matchPattern(pattern, subject) }) {
 		return nil, fmt.Errorf("the role does not trust the subject %.300q", subject)
 	}
@@ -131,14 +132,14 @@ func (r *Role) selectTrustedClaims(claims Claims) (selected Claims, err error) {
 		})
 		if index >= 0 {
 			selected = append(selected, claims[index])
-		} else if value, found := claims.findValue(condition.Name); found {
+		} else if value, found := claims.FindValue(condition.Name); found {
 			return nil, fmt.Errorf("the role does not trust the value %.300q of the claim %q", value, condition.Name)
 		} else {
 			return nil, fmt.Errorf("the token has no claim %q with a value that the role trusts", condition.Name)
 		}
 	}
 	if len(r.IssuerKeys) > 0 {
-		thumbprint, _ := claims.findValue(ThumbprintClaim)
+		thumbprint, _ := claims.FindValue(ThumbprintClaim)
 		if !slices.ContainsFunc(r.IssuerKeys, func(key IssuerKey) bool { return key.Thumbprint == thumbprint }) {
 			return nil, fmt.Errorf("the role lacks the key with the thumbprint %q, which signed the token", thumbprint)
 		}

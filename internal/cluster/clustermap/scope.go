@@ -55,7 +55,7 @@ func expandScope(template string, claims Claims) (prefix string, used Claims, er
 		if prefix += literal; name == "" {
 			break
 		}
-		value, found := claims.findValue(name)
+		value, found := claims.FindValue(name)
 		if !found {
 			return "", nil, fmt.Errorf("the token has no claim %q with a single value, which a scope of the role needs", name)
 		}

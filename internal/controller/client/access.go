@@ -55,6 +55,22 @@ func (c *Client) changeAccessKey(kind controllerrpc.ChangeKind, id string, chang
 	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: kind, Name: id, AccessKey: change})
 }
 
+// CreateRole adds role, unless one has its name.
+func (c *Client) CreateRole(role clustermap.Role) error {
+	change := &controllerrpc.RoleChange{Values: role, Parts: controllerrpc.AllRoleParts}
+	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.CreateRole, Name: role.Name, Role: change})
+}
+
+// UpdateRole sets some parts of an existing role. It returns once every owner refuses what the role no longer permits (R30).
+func (c *Client) UpdateRole(name string, change controllerrpc.RoleChange) error {
+	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.UpdateRole, Name: name, Role: &change})
+}
+
+// DeleteRole deletes a role. It returns once every owner refuses the credentials of its jobs (R30).
+func (c *Client) DeleteRole(name string) error {
+	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.DeleteRole, Name: name})
+}
+
 // SetBucketLimits changes the limits of bucket that change holds, and returns once every owner uses them.
 func (c *Client) SetBucketLimits(bucket string, change controllerrpc.LimitsChange) error {
 	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.SetBucketLimits, Name: bucket, Limits: &change})

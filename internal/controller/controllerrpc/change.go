@@ -28,6 +28,10 @@ func (c *Change) findDefect() string {
 		return "an access key must accompany exactly the changes that store one"
 	case needsAccessKey:
 		return c.AccessKey.findDefect(c.Kind)
+	case (c.Kind == CreateRole || c.Kind == UpdateRole) != (c.Role != nil):
+		return "a role must accompany exactly the changes that store one"
+	case c.Role != nil:
+		return c.Role.findDefect(c.Kind, c.Name)
 	case (c.Kind == SetBucketLimits) != (c.Limits != nil):
 		return "limits must accompany exactly the change that sets them"
 	case c.Limits != nil:
@@ -76,6 +80,8 @@ func (c *Change) ListLogAttributes() []any {
 		attributes = append(attributes, "prefix", c.Prefix)
 	case SetBucketLimits:
 		attributes = append(attributes, c.Limits.listLogAttributes()...)
+	case CreateRole, UpdateRole:
+		attributes = append(attributes, c.Role.listLogAttributes()...)
 	case RotateAccessKey:
 		attributes = append(attributes, "overlap", c.AccessKey.Overlap.String())
 	}

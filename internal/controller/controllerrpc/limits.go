@@ -10,7 +10,9 @@ import (
 const (
 	MaxBucketCount      = 10_000
 	MaxAccessKeyCount   = 1000
-	MaxServerCount      = 4096 // For each role.
+	MaxRoleCount        = 1000
+	MaxRoleBytes        = 32 << 10 // The encoding of one role, with its issuer's keys.
+	MaxServerCount      = 4096     // For each role.
 	MaxDrainedNameCount = 4096
 	MaxVolumeCount      = 250_000 // From this count on, clients cannot write bodies.
 	MaxOutcomeCount     = 50_000
@@ -79,6 +81,9 @@ func MeasureTotalSettings(current *clustermap.Map) (totalBytes int) {
 	}
 	for _, key := range current.AccessKeys {
 		totalBytes += MeasureGrants(key.Grants).GetBytes()
+	}
+	for index := range current.Roles {
+		totalBytes += current.Roles[index].Msgsize()
 	}
 	return totalBytes
 }

@@ -129,6 +129,9 @@ const (
 	SetPublicPrefix
 	DeletePublicPrefix
 	SetBucketLimits
+	CreateRole
+	UpdateRole
+	DeleteRole
 )
 
 // Change is a change of configuration. It applies at most once for each Request.ID (P4).
@@ -141,7 +144,7 @@ type Change struct {
 	// StampedAt is the cluster time at which the request arrived (R16).
 	StampedAt clustermap.ClusterTime
 	Kind      ChangeKind
-	// Name is the bucket, access key or server to change.
+	// Name is the bucket, access key, role or server to change.
 	Name           string
 	LifecycleRules []clustermap.LifecycleRule `msg:",omitempty"`
 	// Prefix selects a write rule or a public prefix of the bucket.
@@ -149,6 +152,7 @@ type Change struct {
 	RuleKind  clustermap.WriteRuleKind `msg:",omitempty"`
 	AccessKey *AccessKeyChange         `msg:",omitempty"`
 	Limits    *LimitsChange            `msg:",omitempty"`
+	Role      *RoleChange              `msg:",omitempty"`
 	// CheckedDrains makes a DrainServer fail with ErrDrainsChanged if the map has a drained name that it lacks.
 	CheckedDrains *DrainCheck `msg:",omitempty"`
 	// IsMetadataServer is set if the caller's configuration has a metadata server named Name. The map lists one only while it runs.

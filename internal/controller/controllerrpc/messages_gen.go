@@ -282,8 +282,8 @@ func (z Announcement) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.LifecycleRules == nil {
 		zb0001Len--
@@ -305,21 +305,25 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.CheckedDrains == nil {
+	if z.Role == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.IsMetadataServer == false {
+	if z.CheckedDrains == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Actor == "" {
+	if z.IsMetadataServer == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Authorization == nil {
+	if z.Actor == "" {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.Authorization == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -391,6 +395,19 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Role"
+			o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
+			if z.Role == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Role.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Role")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "CheckedDrains"
 			o = append(o, 0xad, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x73)
 			if z.CheckedDrains == nil {
@@ -405,17 +422,17 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "IsMetadataServer"
 			o = append(o, 0xb0, 0x49, 0x73, 0x4d, 0x65, 0x74, 0x61, 0x64, 0x61, 0x74, 0x61, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
 			o = msgp.AppendBool(o, z.IsMetadataServer)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Actor"
 			o = append(o, 0xa5, 0x41, 0x63, 0x74, 0x6f, 0x72)
 			o = msgp.AppendString(o, z.Actor)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Authorization"
 			o = append(o, 0xad, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x7a, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 			if z.Authorization == nil {
@@ -555,6 +572,23 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Role":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Role = nil
+			} else {
+				if z.Role == nil {
+					z.Role = new(RoleChange)
+				}
+				bts, err = z.Role.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Role")
+					return
+				}
+			}
 		case "CheckedDrains":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -670,6 +704,12 @@ func (z *Change) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Limits.Msgsize()
+	}
+	s += 5
+	if z.Role == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Role.Msgsize()
 	}
 	s += 14
 	if z.CheckedDrains == nil {

@@ -131,7 +131,7 @@ func TestEveryOperationAuthorizesItself(t *testing.T) {
 	service, _ := newService()
 	operations := listOperations(forbidden)
 	otherMethods := []string{"AdmitMemory", "Authenticate", "AuthenticatePassword", "Authorize", "AuthorizeChange", "GetClaimedSender", "GetPrincipal",
-		"ListBuckets"}
+		"IssueCredentials", "ListBuckets"}
 	for method := range reflect.TypeFor[*api.Request]().Methods() {
 		if slices.Contains(otherMethods, method.Name) {
 			continue

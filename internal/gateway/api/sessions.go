@@ -117,16 +117,13 @@ func (r *Request) acceptSession(current *jobSession, version clustermap.Version,
 	return nil
 }
 
-// FindRole returns a role and the version of a map that has every change that was acknowledged before the call, or nil if no role has that name.
-// Without isFresh, the map may be as old as the one that authenticates requests.
-func (s *Service) FindRole(name string, isFresh bool) (*clustermap.Role, clustermap.Version, error) {
-	if isFresh {
-		return s.store.ReloadRole(name)
-	}
-	return s.store.FindRole(name)
+// ReloadRole returns the role with that name, or nil, and the version of a map that has every change that was acknowledged before the call.
+func (s *Service) ReloadRole(name string) (*clustermap.Role, clustermap.Version, error) {
+	return s.store.ReloadRole(name)
 }
 
-// IssueCredentials returns the credentials of issued, whose Job must be a result of clustermap.Role.AdmitJob.
-func (s *Service) IssueCredentials(issued *session.Session) session.Credentials {
-	return session.Issue(s.options.ClusterSecret, issued)
+// IssueCredentials returns the credentials of issued, whose Job must be a result of clustermap.Role.AdmitJob. The job becomes the claimed sender of r.
+func (r *Request) IssueCredentials(issued *session.Session) session.Credentials {
+	r.claimedSession = &jobSession{Session: issued}
+	return session.Issue(r.service.options.ClusterSecret, issued)
 }

@@ -99,7 +99,11 @@ func (a *authenticator) authenticateSignature(r *request, parseClaim func(*messa
 	if err := claim.checkTime(r.startedAt); err != nil {
 		return err
 	}
-	id, date, region, err := claim.parseCredential()
+	scopeSuffix := sigv4.ScopeSuffix
+	if r.operation.isSTS() {
+		scopeSuffix = sigv4.STSScopeSuffix
+	}
+	id, date, region, err := claim.parseCredential(scopeSuffix)
 	if err != nil {
 		return err
 	}
@@ -107,10 +111,7 @@ func (a *authenticator) authenticateSignature(r *request, parseClaim func(*messa
 		return err
 	}
 	err = r.api.Authenticate(id, r.fields[fieldSecurityToken], r.startedAt, func(secret api.Secret) bool {
-		// The salt is in the cache identity, so that each secret of an ID has its own entry.
-		start := len(r.arena)
-		r.arena = append(append(append(r.arena, id...), '/'), secret.GetSalt()...)
-		signingKey, err := a.signingKeys.GetKey(r.arena[start:], date, region, secret.Resolve)
+		signingKey, err := a.getSigningKey(r, secret, id, date, region)
 		if err != nil || !verifySignature(&r.message, &claim, signingKey) {
 			return false
 		}
@@ -123,6 +124,17 @@ func (a *authenticator) authenticateSignature(r *request, parseClaim func(*messa
 		return errNoSessionToken
 	}
 	return convertAuthenticationError(err, errUnknownKey, errSignatureMismatch)
+}
+
+func (a *authenticator) getSigningKey(r *request, secret api.Secret, id, date, region []byte) (*sigv4.Key, error) {
+	if r.operation.isSTS() {
+		text, err := secret.Resolve()
+		return sigv4.NewSTSKey(text, string(date), string(region)), err
+	}
+	// The salt is in the cache identity, so that each secret of an ID has its own entry.
+	start := len(r.arena)
+	r.arena = append(append(append(r.arena, id...), '/'), secret.GetSalt()...)
+	return a.signingKeys.GetKey(r.arena[start:], date, region, secret.Resolve)
 }
 
 // authenticatePassword verifies Basic credentials (RFC 7617), whose user name is an access key's ID and whose password is its secret.

@@ -65,5 +65,6 @@ func newOperations() []operation {
 		newOperation("DeleteBucketLifecycle", "DELETE", scopeBucket, "lifecycle", nil, 0, permitAdministrator, deleteLifecycle),
 		newOperation("DeleteBucket", "DELETE", scopeBucket, "", nil, 0, permitAdministrator, deleteBucket),
 		newOperation("ListBuckets", "GET", scopeService, "", []string{"prefix", "max-buckets", "bucket-region", "continuation-token"}, 0, permitAnyKey, listBuckets),
+		newOperation(stsOperationName, "POST", scopeService, "", nil, 0, permitAnyKey, serveSTS),
 	}
 }

@@ -88,7 +88,7 @@ func (r *request) release() {
 
 // prepareRequest performs every check that needs no body: parsing, authentication, routing and authorization.
 func (r *request) prepareRequest() error {
-	if err := r.route(); err != nil {
+	if err := r.route(); err != nil || r.operation.isSTS() {
 		return err
 	}
 	if err := r.server.authenticator.authenticate(r); err != nil {
@@ -141,7 +141,9 @@ func (r *request) finishResponse(err error) {
 				"bucket", r.name.Bucket, "key", removeCredentials(r.name.Key), "request_id", string(r.id[:]), "error", err)
 		}
 		r.recordFailure(failure)
-		r.response.setError(failure, r.id[:])
+		if r.response.setError(failure, r.id[:]); r.operation.isSTS() {
+			r.convertToSTSError(failure)
+		}
 	}
 	r.response.addAppended("x-amz-request-id", append(r.response.values, r.id[:]...))
 	duration := time.Since(r.startedAt)

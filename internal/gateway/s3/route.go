@@ -71,7 +71,7 @@ func (o *operation) checkMessage(m *message) error {
 }
 
 // allowedMethods lists, for each scope, the methods that need no sub-resource.
-var allowedMethods = [...]string{scopeService: "GET", scopeBucket: "GET, HEAD, PUT, DELETE", scopeObject: "GET, HEAD, PUT, PATCH, DELETE"}
+var allowedMethods = [...]string{scopeService: "GET, POST", scopeBucket: "GET, HEAD, PUT, DELETE", scopeObject: "GET, HEAD, PUT, PATCH, DELETE"}
 
 // newMethodError refuses a request that matches no operation. It gets 501 only if it may be an operation of S3.
 func newMethodError(m *message) error {

@@ -15,6 +15,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway/api"
 	"tenure/internal/gateway/http1"
+	"tenure/internal/gateway/sts"
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/logging"
 	"tenure/internal/platform/md5batch"
@@ -32,6 +33,7 @@ type Server struct {
 	operations    []operation
 	authenticator authenticator
 	service       *api.Service
+	sts           *sts.Server
 	loops         *eventloop.Pool
 	options       Options
 	logger        *slog.Logger
@@ -52,6 +54,7 @@ func NewServer(service *api.Service, loops *eventloop.Pool, options Options, log
 	server := &Server{service: service, loops: loops, options: options, logger: logger, startedAt: time.Now()}
 	server.Server = http1.NewServer(server, service.GetMemoryBudget(), loops, options.Options, logger)
 	server.authenticator.proxyTerminatesTLS, server.operations = options.ProxyTerminatesTLS, newOperations()
+	server.sts = sts.NewServer(service, loops, logger)
 	service.SubscribeClusterTime(func(now clustermap.ClusterTime) { loops.SetLogicalTime(int64(now)) })
 	return server
 }

@@ -140,12 +140,12 @@ func (a *authorization) checkTime(now time.Time) error {
 }
 
 // parseCredential requires a timestamp that checkTime has accepted.
-func (a *authorization) parseCredential() (id, date, region []byte, err error) {
-	scope, hasSuffix := bytes.CutSuffix(a.credential, []byte(sigv4.ScopeSuffix))
+func (a *authorization) parseCredential(scopeSuffix string) (id, date, region []byte, err error) {
+	scope, hasSuffix := bytes.CutSuffix(a.credential, []byte(scopeSuffix))
 	id, scope, _ = bytes.Cut(scope, []byte("/"))
 	date, region, _ = bytes.Cut(scope, []byte("/"))
 	if !hasSuffix || len(id) == 0 || len(region) > maxRegionBytes || !bytes.Equal(date, a.timestamp[:8]) {
-		return nil, nil, nil, newAuthorizationError("The credential must be <access key ID>/%s/<region>%s.", a.timestamp[:8], sigv4.ScopeSuffix)
+		return nil, nil, nil, newAuthorizationError("The credential must be <access key ID>/%s/<region>%s.", a.timestamp[:8], scopeSuffix)
 	}
 	return id, date, region, nil
 }

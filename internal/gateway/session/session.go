@@ -56,6 +56,9 @@ type Credentials struct {
 // GetPassword returns the password of Basic authentication, which has no field for the session token.
 func (c Credentials) GetPassword() string { return c.SecretAccessKey + ":" + c.SessionToken }
 
+// GetBearerToken returns the token of Bearer authentication.
+func (c Credentials) GetBearerToken() string { return c.AccessKeyID + ":" + c.GetPassword() }
+
 // GetExpiry returns the end of s, which is earlier than its holder was told if maxDuration has been lowered since.
 func (s *Session) GetExpiry(maxDuration time.Duration) time.Time {
 	return time.Unix(s.IssuedAt+min(s.DurationSeconds, int64(maxDuration/time.Second)), 0)

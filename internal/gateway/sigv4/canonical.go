@@ -9,6 +9,7 @@ const (
 	Algorithm        = "AWS4-HMAC-SHA256"
 	TimeFormat       = "20060102T150405Z"
 	ScopeSuffix      = "/s3/aws4_request"
+	STSScopeSuffix   = "/sts/aws4_request"
 	UnsignedPayload  = "UNSIGNED-PAYLOAD"
 	EmptyPayloadHash = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 )

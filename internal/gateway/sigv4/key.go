@@ -10,7 +10,8 @@ import (
 	"sync"
 )
 
-const maxCachedKeys = 4096
+// maxCachedKeys exceeds the jobs that use a gateway at one time, each of which has its own key.
+const maxCachedKeys = 16384
 
 // DeriveSecret returns the secret of an access key: 40 characters that are safe in URLs and shells.
 func DeriveSecret(clusterSecret []byte, accessKeyID string, salt []byte) string {
@@ -33,12 +34,17 @@ type signer struct {
 }
 
 // NewKey derives the S3 signing key for date, which has the form YYYYMMDD.
-func NewKey(secret, date, region string) *Key {
+func NewKey(secret, date, region string) *Key { return newKey(secret, date, region, "s3") }
+
+// NewSTSKey is NewKey for a request of STS.
+func NewSTSKey(secret, date, region string) *Key { return newKey(secret, date, region, "sts") }
+
+func newKey(secret, date, region, service string) *Key {
 	digest := []byte("AWS4" + secret)
-	for _, component := range []string{date, region, "s3", "aws4_request"} {
+	for _, component := range []string{date, region, service, "aws4_request"} {
 		digest = computeHMAC(digest, []byte(component))
 	}
-	key := &Key{scope: date + "/" + region + ScopeSuffix}
+	key := &Key{scope: date + "/" + region + "/" + service + "/aws4_request"}
 	key.signers.New = func() any { return &signer{mac: hmac.New(sha256.New, digest)} }
 	return key
 }
