@@ -59,6 +59,7 @@ func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (co
 	if self.Role == config.RoleMetadata {
 		transportOptions.ServingLoopCount = getMaxLoopCount(self.Role)
 	}
+	transportOptions.ReceivesIntoHugePages = self.Role == config.RoleStorage
 	loops, err := eventloop.Start(getMaxLoopCount(self.Role))
 	if err != nil {
 		return nil, err

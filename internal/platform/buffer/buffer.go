@@ -21,6 +21,8 @@ type Buffer struct {
 	Bytes          []byte
 	storage        []byte
 	referenceCount atomic.Int32
+	// hugePagePool is nil unless the Buffer is from AllocateContiguous.
+	hugePagePool *hugePagePool
 }
 
 // Allocate returns a Buffer with one reference and size bytes of arbitrary
@@ -64,6 +66,9 @@ func (b *Buffer) Release() {
 	switch count := b.referenceCount.Add(-1); {
 	case count < 0:
 		panic("buffer: Release called on a buffer with no references")
+	case count == 0 && b.hugePagePool != nil:
+		b.Bytes = nil
+		b.hugePagePool.releaseBuffer(b)
 	case count == 0 && b.storage != nil:
 		b.Bytes = nil
 		pools[getSizeClass(len(b.storage))].Put(b)

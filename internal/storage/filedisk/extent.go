@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
+	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/diskio"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage"
@@ -52,21 +53,27 @@ func (f *extentFile) CheckName() error {
 	return err
 }
 
+// writeStaged copies buffers to a huge page if they span many ordinary ones. The transport receives a large append into a huge page.
 func (f *extentFile) writeStaged(offset int64, buffers [][]byte) error {
-	size := 0
+	size, scatteredSize := 0, 0
 	for _, data := range buffers {
-		size += len(data)
+		if size += len(data); !buffer.IsContiguous(data) {
+			scatteredSize += len(data)
+		}
 	}
-	pool := findStagingPool(size)
-	staged := pool.acquireBuffer(f.disk.runtime)
+	var staged *buffer.Buffer
+	if scatteredSize >= buffer.MinContiguousBytes {
+		staged = buffer.AllocateContiguous(size, buffer.MaxHugePageCount)
+	}
 	if staged == nil {
 		return f.file.Write(offset, buffers...)
 	}
-	defer pool.releaseBuffer(staged)
+	defer staged.Release()
+	staged.Bytes = staged.Bytes[:0]
 	for _, data := range buffers {
-		staged = append(staged, data...)
+		staged.Bytes = append(staged.Bytes, data...)
 	}
-	return f.file.Write(offset, staged)
+	return f.file.Write(offset, staged.Bytes)
 }
 
 func (f *extentFile) Sync() error {

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
@@ -179,7 +180,7 @@ func (c *clientConnection) connect(loop *eventloop.Loop, dialTime time.Duration)
 			err = c.configureLane(c.peer.lane)
 		}
 		if err == nil {
-			err = c.exchangeFrames(connection, c.completeCall)
+			err = c.exchangeFrames(connection, buffer.Allocate, c.completeCall)
 		}
 		c.fail(err)
 	}, func() {

@@ -1,11 +1,9 @@
 package tcp
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -15,8 +13,7 @@ import (
 )
 
 const (
-	headerBytes     = 28
-	readBufferBytes = 64 << 10
+	headerBytes = 28
 	// noAttachment is the attachment length that distinguishes a nil attachment from an empty one.
 	noAttachment = ^uint32(0)
 )
@@ -72,59 +69,6 @@ func appendFrame(data []byte, header frameHeader, message msgp.Marshaler, attach
 	}
 	binary.LittleEndian.PutUint32(data[start+16:], uint32(messageLength))
 	return data, nil
-}
-
-// readFrames calls deliver for each frame of source until either fails. A
-// frame's message is valid only until deliver returns.
-func readFrames(source io.Reader, deliver func(frame) error) error {
-	reader := bufio.NewReaderSize(source, readBufferBytes)
-	for {
-		header, err := takeBytes(reader, headerBytes)
-		if err != nil {
-			return err
-		}
-		received := frame{frameHeader: frameHeader{
-			callID: binary.LittleEndian.Uint64(header), tag: binary.LittleEndian.Uint32(header[8:]), time: time.Duration(binary.LittleEndian.Uint64(header[20:])),
-		}}
-		attachmentLength, messageLength := binary.LittleEndian.Uint32(header[12:]), binary.LittleEndian.Uint32(header[16:])
-		if messageLength > rpc.MaxPayloadBytes || (attachmentLength > rpc.MaxPayloadBytes && attachmentLength != noAttachment) {
-			return fmt.Errorf("%w: message_length=%d attachment_length=%d", errInvalidFrame, messageLength, attachmentLength)
-		}
-		if attachmentLength != noAttachment {
-			if received.attachment, err = readBuffer(reader, int(attachmentLength)); err != nil {
-				return err
-			}
-		}
-		var largeMessage *buffer.Buffer
-		if messageLength <= readBufferBytes {
-			received.message, err = takeBytes(reader, int(messageLength))
-		} else {
-			largeMessage, err = readBuffer(reader, int(messageLength))
-			received.message = largeMessage.GetBytes()
-		}
-		if err != nil {
-			return err
-		}
-		if err := deliver(received); err != nil {
-			return err
-		}
-		largeMessage.Release()
-	}
-}
-
-// takeBytes consumes size bytes without copying them. They are valid until the next read.
-func takeBytes(reader *bufio.Reader, size int) ([]byte, error) {
-	data, err := reader.Peek(size)
-	if err == nil {
-		_, err = reader.Discard(size)
-	}
-	return data, err
-}
-
-func readBuffer(reader io.Reader, size int) (*buffer.Buffer, error) {
-	data := buffer.Allocate(size)
-	_, err := io.ReadFull(reader, data.Bytes)
-	return data, err
 }
 
 // errorMessage is the message of a frame with tagError.

@@ -23,7 +23,7 @@ func FuzzReadFrames(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{0xff}, headerBytes))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		queue := sendQueue{transport: &Transport{}, writerSignal: sched.NewSystem().NewSignal()}
-		require.Error(t, readFrames(iotest.HalfReader(bytes.NewReader(input)), func(received frame) error {
+		require.Error(t, readFrames(iotest.HalfReader(bytes.NewReader(input)), buffer.Allocate, func(received frame) error {
 			require.Error(t, decodeError(received.message))
 			require.NoError(t, queue.enqueueLocked(received.frameHeader, rawMessage(received.message), received.attachment))
 			return nil

@@ -134,14 +134,14 @@ func (q *sendQueue) attachSocket(socket *eventloop.Connection) {
 }
 
 // exchangeFrames lets the writer start, and passes each received frame to deliver until the connection fails.
-func (q *sendQueue) exchangeFrames(connection *stream, deliver func(frame) error) error {
+func (q *sendQueue) exchangeFrames(connection *stream, allocateAttachment func(size int) *buffer.Buffer, deliver func(frame) error) error {
 	q.transport.counters.openConnections.Add(1)
 	defer q.transport.counters.openConnections.Add(-1)
 	q.mutex.Lock()
 	q.destination = connection
 	q.mutex.Unlock()
 	q.writerSignal.Notify()
-	return readFrames(connection, deliver)
+	return readFrames(connection.Reader, allocateAttachment, deliver)
 }
 
 // writePolicy runs under the queue's mutex before each write. It returns the frames that precede the batch, or else a time for which the batch waits.

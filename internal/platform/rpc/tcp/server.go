@@ -18,6 +18,8 @@ const (
 	responderSlabSize = 64
 	// maxRefusalBytes limits the error replies that are queued while the queue is full.
 	maxRefusalBytes = 16 << 20
+	// maxRequestPageCount keeps a backlog of requests from taking the huge pages that the writes in progress need.
+	maxRequestPageCount = buffer.MaxHugePageCount / 4
 )
 
 // errReplyDropped is not rpc.ErrOverloaded, because the request was executed.
@@ -72,9 +74,18 @@ func (c *serverConnection) readRequests() {
 	if err != nil {
 		return
 	}
-	if err := c.exchangeFrames(connection, c.dispatchRequest); errors.Is(err, errInvalidFrame) {
+	if err := c.exchangeFrames(connection, t.allocateRequestAttachment, c.dispatchRequest); errors.Is(err, errInvalidFrame) {
 		t.logWarning("peer sent an invalid frame", c.socket.RemoteAddr().String(), err)
 	}
+}
+
+func (t *Transport) allocateRequestAttachment(size int) *buffer.Buffer {
+	if t.options.ReceivesIntoHugePages {
+		if contiguous := buffer.AllocateContiguous(size, maxRequestPageCount); contiguous != nil {
+			return contiguous
+		}
+	}
+	return buffer.Allocate(size)
 }
 
 func (c *serverConnection) shutDown() {

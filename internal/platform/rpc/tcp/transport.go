@@ -68,6 +68,8 @@ type Options struct {
 	MaxTotalQueuedBytes int64
 	// ServingLoopCount is the number of event loops over which accepted connections, and so their handlers, are spread. 0 means 1.
 	ServingLoopCount int
+	// ReceivesIntoHugePages saves a copy before a direct write of a request's large attachment. Handlers must release every attachment.
+	ReceivesIntoHugePages bool
 }
 
 // GetDefaultOptions returns Options that lack only ClusterID, NodeName and Secret.
