@@ -25,6 +25,7 @@ const (
 // pendingWrite is a write and its envelope, in one allocation.
 type pendingWrite struct {
 	metadatarpc.Write
+	putState
 	name object.Name
 	// request.Bucket is the ID that name.Bucket last resolved to.
 	request metadatarpc.Request
@@ -35,6 +36,8 @@ type pendingWrite struct {
 	includesFormat1 bool
 	// format1 is then set if format 1, which normalized no parameter, gave the request other fingerprints than formats 2 and 3.
 	format1 fingerprintPair
+	// hashing is the result of startContentCheck for the body that is being stored.
+	hashing object.HashingBody
 	// discardCause is set if the body was not stored. See omitBody.
 	discardCause error
 	permit       flow.Permit
@@ -42,6 +45,10 @@ type pendingWrite struct {
 	admissionWait time.Duration
 	// storageWait is the part of requestTimeout that storing a small body has used.
 	storageWait time.Duration
+	// storingGates is set while a small body is stored, which began at storingSince. pieceStorage then gets its pointer.
+	storingGates *ownerGates
+	storingSince time.Duration
+	pieceStorage [1]object.Piece
 	// turn is set for a pipelined write, and turnWait is the part of requestTimeout that sendInTurn has used.
 	turn     *pipeline.Turn
 	turnWait time.Duration
@@ -65,6 +72,11 @@ func (write *pendingWrite) isRefused() bool {
 // getDeadline returns the deadline of a wait that begins at now.
 func (write *pendingWrite) getDeadline(now time.Duration) time.Duration {
 	return now + requestTimeout - write.admissionWait - write.storageWait - write.turnWait
+}
+
+// getShard returns the shard of the write's key in the bucket that it was admitted for.
+func (write *pendingWrite) getShard() *shardDestinations {
+	return (*shardDestinations)(write.permit.Destination.(*writeDestination))
 }
 
 // ensureDetails returns write.Details, which it allocates if they are nil.
@@ -196,14 +208,10 @@ func (g *Gateway) sendWrite(write *pendingWrite) (reply *metadatarpc.Reply, err 
 		}
 	}
 	for deadline := write.getDeadline(g.endpoint.Runtime.Now()); ; {
-		bucket, err := g.resolveBucket(write.name.Bucket)
-		if errors.Is(err, object.ErrNoSuchBucket) {
-			reply, err = g.refuseAbsentBucket(write, deadline)
-		} else if err == nil {
-			if bucket.ID != write.request.Bucket {
-				g.rebindWrite(write, bucket.ID)
-			}
-			reply, err = g.sendToBucket(write, deadline)
+		if write.hasFirstResult {
+			reply, err, deadline, write.hasFirstResult = &write.reply, write.firstErr, write.sentDeadline, false
+		} else {
+			reply, err = g.sendToCurrentBucket(write, deadline)
 		}
 		if err != nil || reply.Status != metadatarpc.StatusBucketUnavailable {
 			return reply, err
@@ -214,7 +222,21 @@ func (g *Gateway) sendWrite(write *pendingWrite) (reply *metadatarpc.Reply, err 
 	}
 }
 
-// sendToBucket is one attempt of sendWrite, in the bucket that write is bound to.
+// sendToCurrentBucket is one attempt of sendWrite.
+func (g *Gateway) sendToCurrentBucket(write *pendingWrite, deadline time.Duration) (*metadatarpc.Reply, error) {
+	bucket, err := g.resolveBucket(write.name.Bucket)
+	if errors.Is(err, object.ErrNoSuchBucket) {
+		return g.refuseAbsentBucket(write, deadline)
+	} else if err != nil {
+		return nil, err
+	}
+	if bucket.ID != write.request.Bucket {
+		g.rebindWrite(write, bucket.ID)
+	}
+	return g.sendToBucket(write, deadline)
+}
+
+// sendToBucket sends write in the bucket that it is bound to.
 func (g *Gateway) sendToBucket(write *pendingWrite, deadline time.Duration) (*metadatarpc.Reply, error) {
 	if reply, err := g.findEarlierOutcome(write, deadline); reply != nil || err != nil {
 		return reply, err

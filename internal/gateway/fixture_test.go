@@ -25,6 +25,7 @@ import (
 	"tenure/internal/object"
 	"tenure/internal/platform/flow"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -77,8 +78,9 @@ func (d *memoryData) Write(body io.Reader, size int64, _ clustermap.VolumeClass)
 	return []object.Piece{piece}, nil
 }
 
-func (d *memoryData) WriteWithDeadline(body io.Reader, size int64, class clustermap.VolumeClass, _ time.Duration) ([]object.Piece, error) {
-	return d.Write(body, size, class)
+func (d *memoryData) StartWrite(body io.Reader, size int64, class clustermap.VolumeClass, _ time.Duration, receiver sched.Receiver[object.Piece]) {
+	pieces, err := d.Write(body, size, class)
+	receiver.HandleResult(append(pieces, object.Piece{})[0], err)
 }
 
 func (d *memoryData) Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error) {

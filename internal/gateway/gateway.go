@@ -48,8 +48,8 @@ func GetDefaultOptions() Options {
 type DataStore interface {
 	// Write reads body to io.EOF, and returns once it has two synced copies. If body is a flow.TransferLimiter, each append is a step.
 	Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error)
-	// WriteWithDeadline is Write, but fails at deadline if size is at most pacedBytes.
-	WriteWithDeadline(body io.Reader, size int64, class clustermap.VolumeClass, deadline time.Duration) ([]object.Piece, error)
+	// StartWrite is Write for at most pacedBytes, and does not wait for the copies. It fails at deadline. An empty body gets the zero Piece.
+	StartWrite(body io.Reader, size int64, class clustermap.VolumeClass, deadline time.Duration, receiver sched.Receiver[object.Piece])
 	// Open reads the first bytes of the range before it returns.
 	Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error)
 	// OpenLimited is Open, with a step of limiter for each read of the storage servers. limiter may be nil.
@@ -214,16 +214,22 @@ func (g *Gateway) waitForBucketChange(name string, deadline time.Duration) error
 // callOwner sends a read to the owner of name. It first admits the read, if request has a Permit.
 func (g *Gateway) callOwner(name object.Name, request *metadatarpc.Request) (reply *metadatarpc.Reply, err error) {
 	err = g.runInBucket(name.Bucket, func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error) {
-		request.Bucket, request.Key = bucket, name.Key
-		if permit := request.Permit; permit != nil {
-			permit.Destination = (*readDestination)(g.admission.findShard(bucket, name.Key))
-			if err := g.admitRequest(permit, request.Client, permit.Cost); err != nil {
-				return false, err
-			}
-			defer permit.Release()
+		if err := g.admitRead(request, bucket, name.Key); err != nil {
+			return false, err
 		}
+		defer request.Permit.Release()
 		reply, err = g.router.Call(g.watcher.GetMap().GetShardID(bucket, name.Key), request, deadline)
 		return err == nil && reply.Status != metadatarpc.StatusBucketUnavailable, err
 	})
 	return reply, err
+}
+
+// admitRead directs request to key in bucket, and acquires its Permit if it has one.
+func (g *Gateway) admitRead(request *metadatarpc.Request, bucket clustermap.BucketID, key string) error {
+	permit := request.Permit
+	if request.Bucket, request.Key = bucket, key; permit == nil {
+		return nil
+	}
+	permit.Destination = (*readDestination)(g.admission.findShard(bucket, key))
+	return g.admitRequest(permit, request.Client, permit.Cost)
 }

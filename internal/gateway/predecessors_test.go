@@ -86,10 +86,11 @@ func TestQueriesOfPredecessorsCountTowardTheSendersShare(t *testing.T) {
 		endTime, counts := f.Now()+duration, map[string]int{}
 		f.sendConcurrently(400, func(index int) error {
 			for sequence := 0; f.Now() < endTime; sequence++ {
-				put := newPut(fmt.Sprint(index, "-", sequence), "A", "id", unconditional)
-				put.Bucket = []string{bucketName, "other"}[index%2]
-				if put.AccessKeyID = put.Bucket; getError(f.PutObject(put)) == nil {
-					counts[put.Bucket]++
+				// Each delete is a message of its own, so the links limit the requests of both buckets. Puts would share messages.
+				write := newWrite(fmt.Sprint(index, "-", sequence), "id", unconditional)
+				write.Bucket = []string{bucketName, "other"}[index%2]
+				if write.AccessKeyID = write.Bucket; f.DeleteObject(write) == nil {
+					counts[write.Bucket]++
 				}
 				f.Sleep(time.Millisecond)
 			}

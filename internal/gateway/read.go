@@ -6,70 +6,9 @@ import (
 	"io"
 	"slices"
 
-	"tenure/internal/cluster/clustermap"
-	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/platform/flow"
 )
-
-// pendingLookup is a lookup and its envelope, in one allocation.
-type pendingLookup struct {
-	metadatarpc.Lookup
-	request metadatarpc.Request
-	reply   metadatarpc.Reply
-	permit  flow.Permit
-}
-
-func (g *Gateway) recycleLookup(lookup *pendingLookup) {
-	*lookup = pendingLookup{}
-	g.pendingLookups.Put(lookup)
-}
-
-// HeadObject is LookUpObject as a step of a request that is already admitted.
-func (g *Gateway) HeadObject(name object.Name) (*object.Object, error) {
-	return g.lookUpVersion(object.LookupInput{Name: name}, false, nil)
-}
-
-// LookUpObject returns the current version of a key, as confirmed by its owner (P3).
-func (g *Gateway) LookUpObject(input object.LookupInput) (*object.Object, error) {
-	return g.lookUpVersion(input, true, nil)
-}
-
-func (g *Gateway) lookUpVersion(input object.LookupInput, needsAdmission bool, handleHold func()) (*object.Object, error) {
-	lookup := g.pendingLookups.Get().(*pendingLookup)
-	defer g.recycleLookup(lookup)
-	lookup.IncludeWriter, lookup.request.HandleHold = input.IncludeWriter, handleHold
-	name, request := input.Name, &lookup.request
-	request.Lookup, request.Client, request.Authorization = &lookup.Lookup, input.Client, input.Authorization
-	if request.ReplyStorage = &lookup.reply; !input.IncludeWriter {
-		lookup.Reader = g.readerID
-	}
-	if needsAdmission {
-		request.Permit, lookup.permit.Tenant, lookup.permit.Cost = &lookup.permit, flow.Tenant{AccessKey: input.AccessKeyID, Bucket: name.Bucket}, 1
-	}
-	reply, err := g.callOwner(name, request)
-	if err == nil {
-		if isHit := reply.Status == metadatarpc.StatusOK; needsAdmission && (isHit || reply.Status == metadatarpc.StatusNoSuchKey) {
-			g.lookups[g.endpoint.Runtime.GetLoopIndex()].countLookup(request.Bucket, isHit)
-		}
-		err = reply.Status.GetError()
-	}
-	if err != nil {
-		return nil, err
-	}
-	if reply.HotBody != nil {
-		g.data.CacheBody(reply.HotBody.Piece, reply.HotBody.Bytes)
-	}
-	version := &object.Object{Writer: reply.Writer}
-	if _, err := version.UnmarshalMsg(reply.Object); err != nil {
-		return nil, fmt.Errorf("decode the entry of bucket=%q key=%q: %w", name.Bucket, name.Key, err)
-	}
-	if version.Writer != "" && version.WriterJob != "" {
-		version.Writer += " " + version.WriterJob
-	}
-	g.contention.observeRead(clustermap.HashKey(request.Bucket, name.Key), version.ETag)
-	return version, nil
-}
 
 // OpenObject returns length bytes of version from offset. The reader follows
 // the bytes if collection relocates them.

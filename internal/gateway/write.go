@@ -11,6 +11,7 @@ import (
 	"tenure/internal/object"
 	"tenure/internal/object/checksum"
 	"tenure/internal/platform/flow"
+	"tenure/internal/platform/sched"
 )
 
 func (g *Gateway) selectVolumeClass(write *pendingWrite) clustermap.VolumeClass {
@@ -18,26 +19,6 @@ func (g *Gateway) selectVolumeClass(write *pendingWrite) clustermap.VolumeClass 
 		return g.watcher.GetMap().GetVolatileClass(write.request.Bucket)
 	}
 	return g.watcher.GetMap().GetVolumeClass(write.request.Bucket, write.name.Key)
-}
-
-// PutObject stores an object from a request body.
-func (g *Gateway) PutObject(input *object.PutInput) (object.WriteResult, error) {
-	write, err := g.beginPut(input)
-	if err != nil {
-		return object.WriteResult{}, err
-	}
-	defer g.recycleWrite(write)
-	write.Object.Attributes.Headers = input.Headers
-	if !write.isRefused() && g.reserveReplaceBuffer(input) {
-		outcome, err := g.putReplace(write, input)
-		return outcome.Result, err
-	}
-	if err := g.storeBody(write, input.Body, input.Size); err != nil {
-		return object.WriteResult{}, err
-	}
-	write.setPutFingerprint(input)
-	outcome, err := g.commitWrite(write)
-	return outcome.Result, err
 }
 
 // digestedBody is the body of a request or of a copy.
@@ -72,7 +53,7 @@ func (b *measuredBody) Read(data []byte) (int, error) {
 
 // storeBody returns once body is verified and has its synced copies (P1), or was discarded because write will not be accepted.
 func (g *Gateway) storeBody(write *pendingWrite, body digestedBody, size int64) (err error) {
-	hashing := g.startContentCheck(write, body)
+	write.hashing = g.startContentCheck(write, body)
 	if write.needsCRCs {
 		crcs := checksum.NewCRCSet()
 		body = observedBody{body, crcs}
@@ -98,39 +79,65 @@ func (g *Gateway) storeBody(write *pendingWrite, body digestedBody, size int64) 
 	if measured != nil {
 		size = measured.size
 	}
-	if write.Object.ContentCheck = object.ContentUnchecked; hashing != nil { // A copy may store several bodies.
-		write.Object.ContentCheck = object.CheckContent(write.name.Key, hashing.GetSHA256())
+	describeStoredBody(write, body, size)
+	return nil
+}
+
+// describeStoredBody is describeBody for a body that has been stored or discarded.
+func describeStoredBody(write *pendingWrite, body digestedBody, size int64) {
+	if write.Object.ContentCheck = object.ContentUnchecked; write.hashing != nil { // A copy may store several bodies.
+		write.Object.ContentCheck = object.CheckContent(write.name.Key, write.hashing.GetSHA256())
 	}
 	if describeBody(write, body, size); write.discardCause != nil {
 		write.omitBody(size, write.discardCause)
 	}
-	return nil
 }
 
-func (g *Gateway) storePieces(write *pendingWrite, body io.Reader, size int64) (err error) {
-	write.discardCause = nil
-	if write.Object.Pieces, err = g.writePieces(write, body, size); errors.Is(err, object.ErrInsufficientStorage) {
+func (g *Gateway) storePieces(write *pendingWrite, body io.Reader, size int64) error {
+	pieces, err := g.writePieces(write, body, size)
+	return g.acceptPieces(write, body, size, pieces, err)
+}
+
+// acceptPieces takes the result of storing body. It waits only if size exceeds maxDiscardedBytes.
+func (g *Gateway) acceptPieces(write *pendingWrite, body io.Reader, size int64, pieces []object.Piece, err error) error {
+	if write.Object.Pieces, write.discardCause = pieces, nil; err != nil && errors.Is(err, object.ErrInsufficientStorage) {
 		return g.discardBody(write, body, size, err)
 	}
 	return err
 }
 
-// writePieces stores a small body under the write's permit. A large one lasts as long as its client takes, so it is a transfer.
+// startStoring stores a body of at most pacedBytes under the write's permit. receiver must call finishStoring.
+func (g *Gateway) startStoring(write *pendingWrite, body io.Reader, size int64, receiver sched.Receiver[object.Piece]) {
+	now := g.endpoint.Runtime.Now()
+	if err := g.data.CheckOutage(now - write.admissionWait); err != nil {
+		write.permit.Suspend()
+		receiver.HandleResult(object.Piece{}, err)
+		return
+	}
+	write.storingGates, write.storingSince = write.getShard().findOwner(), now
+	write.storingGates.storingCost.Add(int64(write.permit.Cost))
+	g.data.StartWrite(body, size, g.selectVolumeClass(write), write.getDeadline(now), receiver)
+}
+
+// finishStoring returns the pieces of a body whose result is piece.
+func (g *Gateway) finishStoring(write *pendingWrite, piece object.Piece) []object.Piece {
+	if gates := write.storingGates; gates != nil {
+		now := g.endpoint.Runtime.Now()
+		gates.finishStoring(int64(write.permit.Cost), write.storingSince, now)
+		write.storingGates, write.storageWait = nil, write.storageWait+now-write.storingSince
+	}
+	if piece.Length == 0 {
+		return nil
+	}
+	write.pieceStorage[0] = piece
+	return write.pieceStorage[:]
+}
+
+// writePieces waits for a small body's batch. A large body lasts as long as its client takes, so it is a transfer.
 func (g *Gateway) writePieces(write *pendingWrite, body io.Reader, size int64) ([]object.Piece, error) {
 	if size <= pacedBytes {
-		gates, cost := (*shardDestinations)(write.permit.Destination.(*writeDestination)).findOwner(), int64(write.permit.Cost)
-		startedAt := g.endpoint.Runtime.Now()
-		if err := g.data.CheckOutage(startedAt - write.admissionWait); err != nil {
-			write.permit.Suspend()
-			return nil, err
-		}
-		gates.storingCost.Add(cost)
-		defer func() {
-			now := g.endpoint.Runtime.Now()
-			gates.finishStoring(cost, startedAt, now)
-			write.storageWait += now - startedAt
-		}()
-		return g.data.WriteWithDeadline(body, size, g.selectVolumeClass(write), write.getDeadline(startedAt))
+		piece, err := sched.WaitForResult(g.endpoint.Runtime, func(receiver sched.Receiver[object.Piece]) { g.startStoring(write, body, size, receiver) })
+		return g.finishStoring(write, piece), err
 	}
 	write.permit.Suspend()
 	write.admissionWait = 0 // The transfer has made progress since.

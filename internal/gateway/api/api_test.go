@@ -69,6 +69,14 @@ func (s *stubStore) PutObject(input *object.PutInput) (object.WriteResult, error
 	return object.WriteResult{}, input.Denial
 }
 
+func (s *stubStore) StartPut(input *object.PutInput, receiver sched.Receiver[object.WriteResult]) {
+	receiver.HandleResult(s.PutObject(input))
+}
+
+func (s *stubStore) StartLookup(input object.LookupInput, receiver sched.Receiver[*object.Object]) {
+	receiver.HandleResult(s.LookUpObject(input))
+}
+
 func (s *stubStore) LookUpObject(input object.LookupInput) (*object.Object, error) {
 	s.lastLookup = input
 	return nil, object.ErrNoSuchKey
@@ -101,6 +109,14 @@ func listOperations(name object.Name) map[string]func(*api.Request) error {
 		},
 		"CheckOutcome": func(r *api.Request) error { return r.CheckOutcome(name, object.NamePut, object.PartName{}) },
 		"PutObject":    func(r *api.Request) error { return getError(r.PutObject(&object.PutInput{Write: write})) },
+		"StartPut": func(r *api.Request) error {
+			return getError(sched.WaitForResult(sched.NewSystem(), func(receiver sched.Receiver[object.WriteResult]) {
+				r.StartPut(&object.PutInput{Write: write}, receiver)
+			}))
+		},
+		"StartLookup": func(r *api.Request) error {
+			return getError(sched.WaitForResult(sched.NewSystem(), func(receiver sched.Receiver[*object.Object]) { r.StartLookup(name, api.LookupContent, receiver) }))
+		},
 		"CopyObject": func(r *api.Request) error {
 			return getError(r.CopyObject(&object.CopyInput{Write: write, Source: source}))
 		},

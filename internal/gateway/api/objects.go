@@ -5,6 +5,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
+	"tenure/internal/platform/sched"
 )
 
 // LookupKind selects what a lookup reveals, and so the permission that it needs.
@@ -22,16 +23,30 @@ const (
 
 // LookUpObject returns the current version of name (P3).
 func (r *Request) LookUpObject(name object.Name, kind LookupKind) (*object.Object, error) {
+	input, err := r.authorizeLookupKind(name, kind)
+	if err != nil {
+		return nil, err
+	}
+	return r.service.store.LookUpObject(input)
+}
+
+// StartLookup is LookUpObject without the wait for the owner. The lookups that one turn of an event loop starts share one call to each owner.
+func (r *Request) StartLookup(name object.Name, kind LookupKind, receiver sched.Receiver[*object.Object]) {
+	if input, err := r.authorizeLookupKind(name, kind); err != nil {
+		receiver.HandleResult(nil, err)
+	} else {
+		r.service.store.StartLookup(input, receiver)
+	}
+}
+
+func (r *Request) authorizeLookupKind(name object.Name, kind LookupKind) (object.LookupInput, error) {
 	required := clustermap.PermitDownload
 	if kind == LookupAttributes {
 		required = clustermap.PermitRead
 	}
 	input, err := r.authorizeLookup(required, name)
-	if err != nil {
-		return nil, err
-	}
 	input.IncludeWriter = kind == LookupWriter && !r.principal.IsAnonymous()
-	return r.service.store.LookUpObject(input)
+	return input, err
 }
 
 // DownloadObject returns length bytes from offset of version, a result of LookUpObject for name. It reads the first bytes before
@@ -77,6 +92,16 @@ func (r *Request) PutObject(input *object.PutInput) (object.WriteResult, error) 
 		return object.WriteResult{}, err
 	}
 	return r.service.store.PutObject(input)
+}
+
+// StartPut is PutObject without the wait for a small body's append and commit. The puts of one append share one call to each owner.
+// input and its Body must stay valid until receiver has the result. r may start further operations meanwhile, unless its Client is an object.MemoryHolder.
+func (r *Request) StartPut(input *object.PutInput, receiver sched.Receiver[object.WriteResult]) {
+	if err := r.authorizeWrite(&input.Write); err != nil {
+		receiver.HandleResult(object.WriteResult{}, err)
+	} else {
+		r.service.store.StartPut(input, receiver)
+	}
 }
 
 // CopyObject stores the current version of input.Source under another key, or under the same key.

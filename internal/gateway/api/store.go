@@ -5,10 +5,12 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
+	"tenure/internal/platform/sched"
 )
 
 // Store executes authorized, validated operations, and trusts its caller. Its errors wrap the sentinels of package object, or an error that the
-// request's Body returned. Any other error is retryable. Methods may keep the strings and slices that they are given, but not the input structs or a Body.
+// request's Body returned. Any other error is retryable. Methods may keep the strings and slices that they are given, but not the input structs or a Body
+// once they have passed on their result.
 type Store interface {
 	accessStore
 	bucketStore
@@ -47,9 +49,11 @@ type bucketStore interface {
 
 type objectStore interface {
 	LookUpObject(input object.LookupInput) (*object.Object, error)
+	StartLookup(input object.LookupInput, receiver sched.Receiver[*object.Object])
 	DownloadObject(input object.LookupInput, version *object.Object, offset, length int64) (io.ReadCloser, error)
 	ListEntries(input *object.ListInput) (object.ListPage, error)
 	PutObject(input *object.PutInput) (object.WriteResult, error)
+	StartPut(input *object.PutInput, receiver sched.Receiver[object.WriteResult])
 	CopyObject(input *object.CopyInput) (object.WriteResult, error)
 	PatchObject(input *object.PatchInput) (object.WriteResult, error)
 	DeleteObject(input *object.Write) error

@@ -31,6 +31,8 @@ type Connection struct {
 	discard        inputDiscard
 	// queue is nil unless the client pipelines.
 	queue *requestQueue
+	// suspended is set from SuspendRequest until the request continues.
+	suspended SuspendedRequest
 }
 
 func (s *Server) newConnection(socket *eventloop.Connection) *Connection {
@@ -62,37 +64,58 @@ func (c *Connection) ServeInput() (keepsOpen bool) {
 	return keepsOpen
 }
 
-// serveRequests returns when the connection has no more input, or must close.
+// serveRequests returns when the connection has no more input, has suspended a request, or must close.
 func (c *Connection) serveRequests() (keepsOpen bool, err error) {
+	if resumed := c.suspended; resumed != nil {
+		c.suspended = nil
+		keepsOpen, err = resumed.ContinueRequest()
+		c.endRequest()
+	} else {
+		keepsOpen, err = c.beginInput()
+	}
+	for hasMore := true; hasMore && keepsOpen && err == nil && c.suspended == nil; {
+		hasMore, keepsOpen, err = c.serveNextRequest()
+	}
+	return keepsOpen && err == nil, err
+}
+
+// beginInput precedes the first read after the connection has been idle.
+func (c *Connection) beginInput() (keepsOpen bool, err error) {
 	c.isAbandoned = c.discard.remainingBytes == 0 && c.socket.IsHungUp() && c.socket.GetInputDelay() >= HalfCloseStartGrace
 	// Its client has probably left, so it gets a refusal only if that delays no backlog.
 	if c.isAbandoned && (c.needsHandshake || c.socket.GetBacklogDelay() >= HalfCloseStartGrace) {
 		return false, nil
 	}
 	if c.needsHandshake {
-		if err := c.completeHandshake(); err != nil {
-			return false, err
+		return true, c.completeHandshake()
+	}
+	return true, nil
+}
+
+// serveNextRequest returns hasMore == false once the input that has arrived is consumed.
+func (c *Connection) serveNextRequest() (hasMore, keepsOpen bool, err error) {
+	if c.discard.remainingBytes > 0 {
+		if keepsOpen, err := c.discardInput(); !keepsOpen || c.discard.remainingBytes > 0 {
+			return false, keepsOpen, err
 		}
 	}
-	for {
-		if c.discard.remainingBytes > 0 {
-			if keepsOpen, err := c.discardInput(); !keepsOpen || c.discard.remainingBytes > 0 {
-				return keepsOpen, err
-			}
-		}
-		if hasInput, err := c.pollRequest(); !hasInput {
-			return err == nil, err
-		}
-		head, err := c.receiveHead()
-		if err != nil && !isRefusal(err) {
-			// No response follows a timeout. The connection may be idle in a client's pool, which could take it for that of its next request.
-			return false, err
-		} else if head == nil && err == nil {
-			continue
-		}
-		if keepsOpen, err := c.server.handler.ServeRequest(c, head, err); !keepsOpen || err != nil {
-			return false, err
-		}
+	if hasInput, err := c.pollRequest(); !hasInput {
+		return false, true, err
+	}
+	head, err := c.receiveHead()
+	if err != nil && !isRefusal(err) {
+		// No response follows a timeout. The connection may be idle in a client's pool, which could take it for that of its next request.
+		return false, false, err
+	} else if head == nil && err == nil {
+		return true, true, nil
+	}
+	keepsOpen, err = c.server.handler.ServeRequest(c, head, err)
+	c.endRequest()
+	return true, keepsOpen, err
+}
+
+func (c *Connection) endRequest() {
+	if c.suspended == nil {
 		c.input.releaseIfEmpty()
 		c.socket.ResetInputDelay()
 	}

@@ -33,7 +33,7 @@ const (
 // Handler is the protocol above HTTP. Its methods run in the task of a connection.
 type Handler interface {
 	// ServeRequest answers the request that head begins, or else answers with refusal: ErrMalformed, ErrHeadTooLarge or admission.ErrExhausted.
-	// It calls ConsumeHead before it waits, and returns the result of FinishRequest unless the connection must close at once.
+	// It calls ConsumeHead before it waits, and returns the result of FinishRequest or SuspendRequest unless the connection must close at once.
 	// It passes the request to StartRequest, or else calls FinishEarlierRequests before it executes or refuses it.
 	ServeRequest(c *Connection, head []byte, refusal error) (keepsOpen bool, err error)
 	// RecordRefusedHandshake counts a TLS handshake that got no memory, or has lost it to another.

@@ -52,10 +52,12 @@ func (r *request) isPublicRead() bool {
 }
 
 // serveOperation calls the handler of r.
-func (r *request) serveOperation() error {
-	err := r.operation.serve(r)
+func (r *request) serveOperation() error { return r.explainError(r.operation.serve(r)) }
+
+// explainError takes the result of the handler of r.
+func (r *request) explainError(err error) error {
 	// A wrong addressing style, or a proxy that changes the Host or the path, makes a request name another bucket than its sender meant.
-	if errors.Is(err, object.ErrNoSuchBucket) && !r.hasField(fieldCopySource) {
+	if err != nil && errors.Is(err, object.ErrNoSuchBucket) && !r.hasField(fieldCopySource) {
 		return newError(404, "NoSuchBucket", "The bucket %.100q, which the Host %.100q and the path select, does not exist.", r.name.Bucket, r.fields[fieldHost]).
 			addDetail("BucketName", r.name.Bucket)
 	}

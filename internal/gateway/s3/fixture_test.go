@@ -43,6 +43,8 @@ type memoryStore struct {
 	accessKeys map[string]*clustermap.AccessKey
 	role       *clustermap.Role
 	lastWrite  object.Write
+	// loops, if set, runs lookups and small puts in tasks of their own, so that their requests are suspended.
+	loops *eventloop.Pool
 	// intercept, if set, runs first in each object operation, and may fail it.
 	intercept func(operation string, name object.Name) error
 }
@@ -132,6 +134,22 @@ func (m *memoryStore) PutObject(input *object.PutInput) (object.WriteResult, err
 	version.ETag.Digest, version.Attributes.Checksum = input.Body.GetDigests()
 	m.runLocked(func() { m.versions[input.Name], m.contents[input.Name] = version, content })
 	return object.WriteResult{ETag: version.ETag, Checksum: version.Attributes.Checksum}, nil
+}
+
+func (m *memoryStore) StartPut(input *object.PutInput, receiver sched.Receiver[object.WriteResult]) {
+	m.runOperation(input.Size <= smallBodyBytes, func() { receiver.HandleResult(m.PutObject(input)) })
+}
+
+func (m *memoryStore) StartLookup(input object.LookupInput, receiver sched.Receiver[*object.Object]) {
+	m.runOperation(true, func() { receiver.HandleResult(m.LookUpObject(input)) })
+}
+
+func (m *memoryStore) runOperation(isSmall bool, operation func()) {
+	if isSmall && m.loops != nil {
+		m.loops.GoOnLoop(operation)
+	} else {
+		operation()
+	}
 }
 
 func (m *memoryStore) CopyObject(input *object.CopyInput) (object.WriteResult, error) {
@@ -268,7 +286,8 @@ func startFixture(t testing.TB, edits ...func(*testOptions)) *fixture {
 	require.NoError(t, err)
 	f := &fixture{t: t, options: options, store: newMemoryStore(), address: listener.Addr().String(), credentials: rootCredentials}
 	f.client = &http.Client{Transport: &http.Transport{DisableCompression: true}}
-	f.server = newTestServer(f.store, eventlooptest.StartLoops(t, 2), options)
+	f.store.loops = eventlooptest.StartLoops(t, 2)
+	f.server = newTestServer(f.store, f.store.loops, options)
 	f.memory = f.server.service.GetMemoryBudget()
 	served := make(chan error, 1)
 	go func() { served <- f.server.Serve(listener) }()

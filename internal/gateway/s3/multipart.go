@@ -123,10 +123,12 @@ func uploadPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	_, err = storeBody(r, "", func(body object.Body, size int64) (object.WriteResult, error) {
-		return r.api.UploadPart(&object.PartInput{Write: r.getWrite(), PartName: part, Body: body, Size: size, RequireChecksum: r.payload.requireChecksum})
-	})
-	return err
+	body, err := receivePayload(r, "")
+	if err != nil {
+		return err
+	}
+	result, err := r.api.UploadPart(&object.PartInput{Write: r.getWrite(), PartName: part, Body: body, Size: body.size, RequireChecksum: body.requireChecksum})
+	return answerStoredBody(r, result, err)
 }
 
 func copyPart(r *request) error {

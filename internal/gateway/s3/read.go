@@ -28,28 +28,47 @@ type byteRange struct {
 	partNumber int32
 }
 
-// getObject serves GetObject and HeadObject.
-func getObject(r *request) (err error) {
-	initialBytes := r.api.Memory.GetByteCount()
-	for range maxReadAttempts {
-		if err = readCurrentVersion(r, initialBytes); !errors.Is(err, object.ErrSuperseded) {
-			break
-		}
-		if r.response.reset(); !errors.Is(err, errVersionReleased) {
-			r.api.Memory.ReleaseMemory(r.api.Memory.GetByteCount() - initialBytes)
-		}
-	}
-	return err
+// downloadState is that of GetObject and HeadObject.
+type downloadState struct {
+	// initialBytes is the request's memory before its first lookup.
+	initialBytes int64
+	attemptCount int
 }
 
-func readCurrentVersion(r *request, initialBytes int64) error {
+// getObject serves GetObject and HeadObject.
+func getObject(r *request) error {
+	r.download.initialBytes = r.api.Memory.GetByteCount()
+	return lookUpCurrentVersion(r)
+}
+
+func lookUpCurrentVersion(r *request) error {
 	kind := api.LookupContent
 	if string(r.method) == http.MethodHead { // A GET stays cheaper without the writer.
 		kind = api.LookupWriter
 	}
-	version, err := r.api.LookUpObject(r.name, kind)
-	if err != nil {
+	r.api.StartLookup(r.name, kind, (*lookupReceiver)(r))
+	return r.continueAfterCall(answerLookup)
+}
+
+func answerLookup(r *request) error {
+	err := readCurrentVersion(r, r.download.initialBytes)
+	if err == nil || !errors.Is(err, object.ErrSuperseded) {
 		return err
+	}
+	if r.response.reset(); !errors.Is(err, errVersionReleased) {
+		r.api.Memory.ReleaseMemory(r.api.Memory.GetByteCount() - r.download.initialBytes)
+	}
+	if r.download.attemptCount++; r.download.attemptCount == maxReadAttempts {
+		return err
+	}
+	return lookUpCurrentVersion(r)
+}
+
+// readCurrentVersion takes the version out of r.call, so that reserveDownload can make it unreachable.
+func readCurrentVersion(r *request, initialBytes int64) error {
+	version := r.call.version
+	if r.call.version = nil; r.call.err != nil {
+		return r.call.err
 	}
 	conditions := parseReadConditions(&r.fields, fieldIfMatch, r.startedAt)
 	if !conditions.IsMatched(version) {

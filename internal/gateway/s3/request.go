@@ -30,11 +30,13 @@ type request struct {
 // requestState is zeroed between requests.
 type requestState struct {
 	// Set by the transport.
-	peer   *http1.Peer
-	client http1.Client
-	body   io.Reader
-	// connection is set for a concurrentRequest.
+	peer       *http1.Peer
+	client     http1.Client
+	body       io.Reader
 	connection *http1.Connection
+	frame      framing
+	// maySuspend is set if the request runs in its connection's task, which it gives up while it waits for call.
+	maySuspend bool
 	// continueConnection is the client's connection while the client waits for "100 Continue".
 	continueConnection net.Conn
 	// holdsReadBuffer is set while memory includes the connection's read buffer.
@@ -56,6 +58,8 @@ type requestState struct {
 	isAdmitted bool
 	received   receivedBody
 	putInput   object.PutInput
+	call       storeCall
+	download   downloadState
 }
 
 func (s *Server) acquireRequest(connection http1.DeadlineSetter, client *http1.Peer) *request {

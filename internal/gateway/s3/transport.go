@@ -31,16 +31,22 @@ func (s *Server) ServeRequest(c *http1.Connection, head []byte, refusal error) (
 			return true, nil
 		}
 	}
-	defer r.release()
 	if err := c.FinishEarlierRequests(); err != nil {
+		r.release()
 		return false, err
 	}
-	return r.serveAlone(c, frame, err)
+	r.connection, r.frame, r.maySuspend = c, frame, true
+	return r.finishAlone(r.startOperation(err))
 }
 
-// serveAlone executes r unless refusal is set, and sends its response.
-func (r *request) serveAlone(c *http1.Connection, frame framing, refusal error) (keepsOpen bool, err error) {
-	err = r.runOperation(c, frame, refusal)
+// finishAlone takes the result of the handler, and suspends r or sends its response.
+func (r *request) finishAlone(result error) (keepsOpen bool, err error) {
+	c, frame := r.connection, r.frame
+	if result == errSuspended { //nolint:errorlint // Nothing wraps it.
+		return c.SuspendRequest(r), nil
+	}
+	defer r.release()
+	err = r.endOperation(result)
 	if r.finishResponse(err); r.progress.hasBegun() {
 		return false, r.finishProgress()
 	}
@@ -86,20 +92,25 @@ func (r *request) admitRequest(c *http1.Connection, head []byte) (frame framing,
 	return frame, r.api.Memory.Grow(r.estimateMemory())
 }
 
-// runOperation executes r unless refusal is set, and returns its result once nothing reads the body any more.
-func (r *request) runOperation(c *http1.Connection, frame framing, refusal error) (err error) {
-	if !frame.isHTTP10 {
-		r.progress.connection = c.Conn
+// startOperation executes r unless refusal is set.
+func (r *request) startOperation(refusal error) error {
+	if !r.frame.isHTTP10 {
+		r.progress.connection = r.connection.Conn
 	}
-	if frame.expectsContinue {
-		r.continueConnection = c.Conn
+	if r.frame.expectsContinue {
+		r.continueConnection = r.connection.Conn
 	}
-	if err = refusal; err == nil && r.continueConnection != nil && r.contentLength > http1.MaxBodyBytes {
-		err = errTooLarge
+	switch {
+	case refusal != nil:
+		return refusal
+	case r.continueConnection != nil && r.contentLength > http1.MaxBodyBytes:
+		return errTooLarge
 	}
-	if err == nil {
-		err = r.execute()
-	}
+	return r.execute()
+}
+
+// endOperation returns err, the result of the operation, once nothing reads the body any more.
+func (r *request) endOperation(err error) error {
 	// An error is sent before the rest of the body is discarded, so that a client which reads meanwhile stops its upload.
 	r.payload.stopHashing()
 	r.stopProgress()

@@ -19,41 +19,49 @@ func putObject(r *request) (err error) {
 	if err != nil {
 		return err
 	}
-	result, err := storeBody(r, algorithm, func(body object.Body, size int64) (object.WriteResult, error) {
-		r.putInput.Body, r.putInput.Size = body, size
-		return r.api.PutObject(&r.putInput)
-	})
+	body, err := receivePayload(r, algorithm)
+	if err != nil {
+		return err
+	}
+	r.putInput.Body, r.putInput.Size = body, body.size
+	r.api.StartPut(&r.putInput, (*putReceiver)(r))
+	return r.continueAfterCall(answerPut)
+}
+
+func answerPut(r *request) error {
+	err := answerStoredBody(r, r.call.put, r.call.err)
 	if err == nil {
-		r.response.addChecksumType(result.Checksum)
-		addExpiration(r, result.ModifiedAt)
+		r.response.addChecksumType(r.call.put.Checksum)
+		addExpiration(r, r.call.put.ModifiedAt)
 	}
 	return err
 }
 
-// storeBody passes the request's body to store, which writes it as an object or a part.
+// receivePayload returns the request's body for the store, which writes it as an object or a part.
 // If algorithm is set, the body gets that checksum even if the request declares no value.
-func storeBody(r *request, algorithm string, store func(body object.Body, size int64) (object.WriteResult, error)) (result object.WriteResult, err error) {
+func receivePayload(r *request, algorithm string) (*payload, error) {
 	body, err := openPayload(r, true)
 	if err == nil {
 		err = body.requireChecksum(algorithm)
 	}
-	if err != nil {
-		return result, err
+	if err == nil {
+		err = r.receiveBody(body, object.MaxPutBytes, errTooLarge)
 	}
-	if err := r.receiveBody(body, object.MaxPutBytes, errTooLarge); err != nil {
-		return result, err
-	}
-	result, err = store(body, body.size)
+	return body, err
+}
+
+// answerStoredBody takes the store's result for the body of receivePayload.
+func answerStoredBody(r *request, result object.WriteResult, err error) error {
+	body := &r.payload
 	r.server.counters.receivedBytes.Add(uint64(body.readCount))
 	if body.err != nil && !errors.Is(body.err, io.EOF) {
-		return result, body.err
+		return body.err
 	}
-	if err != nil {
-		return result, err
+	if err == nil {
+		r.response.addETag(result.ETag)
+		r.response.addChecksum(result.Checksum, result.ETag.Suffix)
 	}
-	r.response.addETag(result.ETag)
-	r.response.addChecksum(result.Checksum, result.ETag.Suffix)
-	return result, nil
+	return err
 }
 
 func copyObject(r *request) (err error) {

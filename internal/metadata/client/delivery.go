@@ -9,6 +9,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
+	"tenure/internal/platform/flow"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -34,13 +35,6 @@ var (
 	errNotServing   = errors.New("the owner is not serving the shard, or is overloaded")
 	errOwnerChanged = errors.New("a shard of the request has moved")
 )
-
-// attempt is one copy of a request that has no result yet.
-type attempt struct {
-	call   rpc.PendingCall[metadatarpc.Request, metadatarpc.Reply]
-	owner  clustermap.IncarnationID
-	sentAt time.Duration
-}
 
 // delivery carries one request to its owner. It belongs to the request's task.
 type delivery struct {
@@ -82,7 +76,9 @@ func (d *delivery) run() (*metadatarpc.Reply, error) {
 			return nil, fmt.Errorf("%w: %w", object.ErrUnavailable, d.failure)
 		}
 		timeout, err := d.advance(now)
-		if err != nil {
+		if errors.Is(err, flow.ErrRefused) {
+			return nil, object.ErrOverloaded
+		} else if err != nil {
 			return nil, err
 		}
 		if timeout > 0 {
@@ -204,41 +200,45 @@ func (d *delivery) sendAttempt(current *clustermap.Map, owner *clustermap.Member
 func (d *delivery) takeAnswer() *metadatarpc.Reply {
 	for index := len(d.attempts) - 1; index >= 0; index-- {
 		done, isLatest := d.attempts[index], index == len(d.attempts)-1
-		if !done.call.IsDone() {
+		if !done.isDone() {
 			continue
 		}
 		d.attempts = append(d.attempts[:index], d.attempts[index+1:]...)
-		storage := d.request.ReplyStorage
-		if storage == nil {
-			storage = new(metadatarpc.Reply)
-		}
-		*storage = metadatarpc.Reply{}
-		reply, err := done.call.TakeResult(storage)
-		switch {
-		case err != nil:
-		case reply.Status == metadatarpc.StatusOverloaded:
-			d.request.Permit.ReportOverload()
-			err = errNotServing
-		case reply.Status == metadatarpc.StatusRetry:
-			d.router.watcher.WaitForVersion(reply.MapVersion, 0) // A map that is known to exist is read without delay.
-			err = errNotServing
-		default:
+		switch reply, err := done.takeResult(d.request.ReplyStorage); {
+		case err == nil && isAnswer(reply):
 			if d.isHeld {
 				d.router.getShardState(d.shards[0]).recoveryCount.Add(1)
 			}
 			return reply
-		}
-		if isLatest {
-			d.failure, d.failedOwner, d.failedAt = err, done.owner, d.router.endpoint.Runtime.Now()
-			d.failedRecoveryCount = d.router.getShardState(d.shards[0]).recoveryCount.Load()
+		case err == nil && reply.Status == metadatarpc.StatusDeferred: // The owner has only declined to delay the batch, so the next copy is no resend.
+			d.sentCount--
+		default:
+			d.recordFailure(&done, isLatest, reply, err)
 		}
 	}
 	return nil
 }
 
+// recordFailure takes the result of an attempt that has no answer.
+func (d *delivery) recordFailure(done *attempt, isLatest bool, reply *metadatarpc.Reply, err error) {
+	switch {
+	case err != nil:
+	case reply.Status == metadatarpc.StatusOverloaded:
+		d.request.Permit.ReportOverload()
+		err = errNotServing
+	default:
+		d.router.watcher.WaitForVersion(reply.MapVersion, 0) // A map that is known to exist is read without delay.
+		err = errNotServing
+	}
+	if isLatest {
+		d.failure, d.failedOwner, d.failedAt = err, done.owner, d.router.endpoint.Runtime.Now()
+		d.failedRecoveryCount = d.router.getShardState(d.shards[0]).recoveryCount.Load()
+	}
+}
+
 func (d *delivery) finish() {
 	for _, abandoned := range d.attempts {
-		abandoned.call.Abandon()
+		abandoned.abandon()
 	}
 	if d.isHeld {
 		d.router.heldCount.Add(-1)

@@ -14,8 +14,6 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
-	"tenure/internal/object"
-	"tenure/internal/platform/flow"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -38,12 +36,13 @@ type shardState struct {
 
 // Router sends requests to the owners of shards. Every resend of a Write carries the same request ID.
 type Router struct {
-	endpoint   rpc.Endpoint
-	watcher    clustermap.Watcher
-	deliveries sync.Pool
-	shards     [shardStateCount]shardState
-	heldCount  atomic.Int64
-	retryCount atomic.Uint64
+	endpoint           rpc.Endpoint
+	watcher            clustermap.Watcher
+	deliveries, groups sync.Pool
+	queues             [sched.MaxLoopCount]callQueue
+	shards             [shardStateCount]shardState
+	heldCount          atomic.Int64
+	retryCount         atomic.Uint64
 	// longestWait is a time.Duration. Concurrent updates may lose one, and the request repeats it within maxCheckInterval.
 	longestWait atomic.Int64
 }
@@ -100,9 +99,6 @@ func (r *Router) deliverRequest(request *metadatarpc.Request, deadline time.Dura
 	}
 	d.request, d.shards, d.deadline, d.failure = request, append(d.shards, shards...), deadline, errNotSent
 	reply, err := d.run()
-	if errors.Is(err, flow.ErrRefused) {
-		err = object.ErrOverloaded
-	}
 	// The signal of an abandoned attempt, or one that no wait consumed, would wake the next request. That is harmless,
 	// but the simulator would then depend on what the pool keeps.
 	if d.signal.Wait(0); len(d.attempts) == 0 {

@@ -27,7 +27,7 @@ type clientState struct {
 	handler ClientHandler
 	// loopCount is the Pool.clientLoopCount among which the loop was selected.
 	loopCount uint32
-	// task is nil while the client is idle.
+	// task is nil while the client is idle or suspended.
 	task *task
 	// The client is in at most one of its loop's lists, which it entered at listedTime as the last of listedCount.
 	list           *clientList
@@ -36,6 +36,8 @@ type clientState struct {
 	listedCount    int
 	class          ClientClass
 	hasHadInput    bool
+	// isSuspended is set from SuspendClient to ResumeClient.
+	isSuspended bool
 	// idleTimer is nil or an entry for Loop.timers that never runs. Its wakeTime is 0 unless SetIdleDeadline applies.
 	idleTimer *task
 }
@@ -126,6 +128,7 @@ func (c *Connection) serveInput() {
 	keepsOpen := c.handler.ServeInput()
 	c.task, c.reading.turnBytes, c.writing.turnBytes = nil, 0, 0
 	switch {
+	case c.isSuspended:
 	case !keepsOpen || c.isClosed.Load():
 		c.closeClient()
 	case c.loopCount != c.pool.clientLoopCount.Load() && c.changeLoop():

@@ -42,6 +42,8 @@ type Loop struct {
 	// clientInput holds the clients whose input has arrived, and idleClients those without a request. Both are in order of time.
 	clientInput [classCount]clientList
 	idleClients clientList
+	// resumedClients holds those whose suspended request can continue.
+	resumedClients clientList
 	// silentClients holds the idle clients that have never had input.
 	silentClients clientList
 	// refusedCredit is the time that ClassRefused may use ahead of the other classes. It was last raised at creditedAt.
@@ -160,6 +162,7 @@ func (l *Loop) run() {
 	l.serveClient = func() { l.current.Load().client.serveInput() }
 	for l.turnStart = l.pool.Now(); l.pollEvents(); {
 		l.runQueuedTasks(priorityRunning)
+		l.runResumedClients()
 		l.runClientInput()
 		l.runQueuedTasks(priorityWriter)
 	}
@@ -186,7 +189,7 @@ func (l *Loop) pollEvents() bool {
 		return false
 	}
 	logicalTime := l.pool.logicalTime.Load()
-	if logicalTime != l.polledTime || len(l.postponed) > 0 || l.hasClientInput() || l.findRunnablePriority() < priorityCount {
+	if logicalTime != l.polledTime || len(l.postponed) > 0 || l.resumedClients.first != nil || l.hasClientInput() || l.findRunnablePriority() < priorityCount {
 		timeout = 0
 	}
 	l.isWaiting = timeout > 0

@@ -36,6 +36,9 @@ func (c *Connection) SetClass(class ClientClass) { c.class = class }
 
 // queueInput makes the loop continue the client after those of its class whose input arrived earlier.
 func (c *Connection) queueInput(now time.Duration) {
+	if c.isSuspended || c.list == &c.loop.resumedClients {
+		return
+	}
 	class := c.class
 	if class >= ClassRefused && c.task != nil { // Such as the rest of a refused body, or a TLS handshake.
 		class = ClassBulk
@@ -86,10 +89,6 @@ func (l *Loop) runClient(client *Connection, now time.Duration) time.Duration {
 	client.inputDelay.Add(delay)
 	// The clients behind it advance as fast as it did.
 	client.backlogDelay.Store(delay * int64(client.list.count) / int64(client.listedCount))
-	if client.moveToList(nil, 0); client.task == nil {
-		client.task = l.assignTask(l.serveClient, priorityRunning)
-		client.task.client = client
-	}
-	l.runTask(client.task)
+	l.runClientTask(client)
 	return l.pool.Now()
 }

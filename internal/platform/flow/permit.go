@@ -63,6 +63,9 @@ func (p *Permit) TryAcquire() bool { return p.Destination.FindGate().tryAcquire(
 // IsBelowShare reports whether Shedder.Admit has found the gateway busy, and the permit's tenant below an equal share of it.
 func (p *Permit) IsBelowShare() bool { return p.isBelowShare }
 
+// IsHeld reports whether the permit is in flight, so that Resume would not wait.
+func (p *Permit) IsHeld() bool { return p.gate != nil }
+
 // GetWaitTime returns how long the permit last queued, or 0 if it never has.
 func (p *Permit) GetWaitTime() time.Duration { return p.waitTime }
 

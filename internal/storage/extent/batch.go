@@ -3,7 +3,6 @@ package extent
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -23,38 +22,22 @@ const (
 	minOverlapDelay     = 4 * time.Millisecond
 	// A smaller batch waits until the one in flight has taken overlapFactor times the mean latency.
 	overlapFactor = 2
-	// copyPollInterval is how often a write that is past its deadline checks isCopied.
-	copyPollInterval = time.Millisecond
 )
-
-// batchedWrite is a small body that waits for its batch.
-type batchedWrite struct {
-	data      []byte
-	scratch   [1]byte
-	loopIndex int
-	// wake is notified after mustFlush or isDone is set, and may be notified spuriously.
-	wake              sched.Signal
-	mustFlush, isDone atomic.Bool
-	// isCopied is set once the batch no longer reads data. mustFlush is not set afterwards.
-	isCopied atomic.Bool
-	// offset counts payload bytes from address, the first record of the batch.
-	address record.Address
-	offset  int
-	err     error
-}
 
 // batcher packs the small bodies of one class, from all event loops, into appends. A batch is sent once a loop has read all that
 // is ready. A small one waits for the append in flight, so batches grow with the delay. See journal/extent-batching.md.
 type batcher struct {
+	client   *Client
 	appender *appender
 	class    clustermap.VolumeClass
 	// flushTask is flushBatch, bound once.
 	flushTask func()
 
-	mutex  sync.Mutex
-	writes []*batchedWrite
-	size   int
-	// queuedAt is when the last of writes arrived.
+	mutex sync.Mutex
+	// groups is the open batch, which has writeCount bodies of size bytes together.
+	groups           []*writeGroup
+	writeCount, size int
+	// queuedAt is when the last of them arrived.
 	queuedAt time.Duration
 	// sentCount numbers the batches. isInFlight and sentAt describe the last, so a batch that was overtaken holds nothing back.
 	sentCount   uint64
@@ -64,45 +47,49 @@ type batcher struct {
 	pacer       sched.BatchPacer
 }
 
-// storeWrite returns true once write.data is stored, or write.err is set. At deadline it returns false. The batch
-// then continues for its other writes, and still refers to write, but no longer reads write.data.
-func (b *batcher) storeWrite(write *batchedWrite, deadline time.Duration) bool {
-	write.isDone.Store(false)
-	write.isCopied.Store(false)
+// addWrite appends write to the open batch. It never waits.
+func (b *batcher) addWrite(write *batchedWrite) {
+	runtime := b.appender.runtime
+	loopIndex := runtime.GetLoopIndex()
 	b.mutex.Lock()
-	write.offset, b.queuedAt = b.size, b.appender.runtime.Now()
-	b.writes, b.size = append(b.writes, write), b.size+len(write.data)
+	group := b.selectGroup(loopIndex, write.deadline)
+	if int64(write.deadline) < group.deadline.Load() {
+		group.deadline.Store(int64(write.deadline))
+		group.wake.Notify()
+	}
+	write.offset, b.queuedAt = b.size, runtime.Now()
+	group.writes, b.writeCount, b.size = append(group.writes, *write), b.writeCount+1, b.size+len(write.data)
 	if b.size >= maxBatchBytes {
 		b.sendAndUnlock()
 	} else {
-		b.scheduleBatch(write.loopIndex, write)
+		b.scheduleBatch(loopIndex, group)
 		b.mutex.Unlock()
-	}
-	for runtime := b.appender.runtime; ; {
-		timeout := sched.Forever
-		if deadline != sched.Forever {
-			timeout = max(deadline-runtime.Now(), copyPollInterval)
-		}
-		isAbandoned := !write.wake.Wait(timeout) && b.detachWrite(write)
-		isDone := write.isDone.Load()
-		if write.mustFlush.Swap(false) {
-			runtime.GoOnLoop(b.flushTask)
-		}
-		if isDone || isAbandoned {
-			return isDone
-		}
 	}
 }
 
-// detachWrite sends the batch of write if it is still queued, and reports whether write.data has been copied.
-func (b *batcher) detachWrite(write *batchedWrite) bool {
+// selectGroup returns the open batch's group for loopIndex, and starts one with deadline if there is none. It requires b.mutex.
+func (b *batcher) selectGroup(loopIndex int, deadline time.Duration) *writeGroup {
+	for _, group := range b.groups {
+		if group.loopIndex == loopIndex {
+			return group
+		}
+	}
+	group := b.client.groupPool.Get().(*writeGroup)
+	group.batcher, group.loopIndex, b.groups = b, loopIndex, append(b.groups, group)
+	group.deadline.Store(int64(deadline))
+	b.appender.runtime.GoOnLoop(group.task)
+	return group
+}
+
+// detachGroup sends the batch of group if it is still open, and reports whether the group's bodies have been copied.
+func (b *batcher) detachGroup(group *writeGroup) bool {
 	b.mutex.Lock()
-	if slices.Contains(b.writes, write) {
+	if slices.Contains(b.groups, group) {
 		b.sendAndUnlock()
 	} else {
 		b.mutex.Unlock()
 	}
-	return write.isCopied.Load()
+	return group.isCopied.Load()
 }
 
 // isSendable requires b.mutex.
@@ -119,15 +106,15 @@ func (b *batcher) isSendable() bool {
 
 // isEfficient requires b.mutex.
 func (b *batcher) isEfficient() bool {
-	return b.size >= efficientBatchBytes || len(b.writes) >= efficientBatchCount
+	return b.size >= efficientBatchBytes || b.writeCount >= efficientBatchCount
 }
 
 // scheduleBatch has the batch sent if that is due: an efficient one by the event loop of sender, and another by the caller's, loopIndex. It requires b.mutex.
-func (b *batcher) scheduleBatch(loopIndex int, sender *batchedWrite) {
+func (b *batcher) scheduleBatch(loopIndex int, sender *writeGroup) {
 	if b.isScheduled || !b.isSendable() {
 		return
 	}
-	if b.isScheduled = true; sender.loopIndex == loopIndex || !b.isEfficient() {
+	if b.isScheduled = true; sender.loopIndex != loopIndex && !b.isEfficient() {
 		b.appender.runtime.GoOnLoop(b.flushTask)
 		return
 	}
@@ -150,38 +137,40 @@ func (b *batcher) flushBatch() {
 }
 
 func (b *batcher) sendAndUnlock() {
-	writes, size, number := b.writes, b.size, b.sentCount+1
-	b.writes, b.size = make([]*batchedWrite, 0, len(writes)), 0
+	groups, writeCount, size, number := b.groups, b.writeCount, b.size, b.sentCount+1
+	b.groups, b.writeCount, b.size = nil, 0, 0
 	sentAt := b.appender.runtime.Now()
 	b.sentCount, b.isInFlight, b.sentAt = number, true, sentAt
-	b.pacer.RecordStart(sentAt, len(writes))
+	b.pacer.RecordStart(sentAt, writeCount)
 	b.mutex.Unlock()
 
 	records := allocateRecords(size)
-	for _, write := range writes {
-		record.PutPayload(records.Bytes, write.offset, write.data)
-		write.isCopied.Store(true)
+	for _, group := range groups {
+		for index := range group.writes {
+			record.PutPayload(records.Bytes, group.writes[index].offset, group.writes[index].data)
+		}
+		group.isCopied.Store(true)
 	}
-	b.appender.startUpload(&upload{class: b.class, records: records, bodyCount: len(writes), done: func(address record.Address, err error) {
-		finishWrites(writes, address, err)
+	b.appender.startUpload(&upload{class: b.class, records: records, bodyCount: writeCount, done: func(address record.Address, err error) {
+		finishGroups(groups, address, err)
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		b.pacer.RecordEnd(b.appender.runtime.Now()-sentAt, len(writes)+len(b.writes))
+		b.pacer.RecordEnd(b.appender.runtime.Now()-sentAt, writeCount+b.writeCount)
 		if outageErr := b.appender.checkOutage(b.queuedAt); outageErr != nil {
-			finishWrites(b.writes, record.Address{}, outageErr)
-			b.writes, b.size = nil, 0
+			finishGroups(b.groups, record.Address{}, outageErr)
+			b.groups, b.writeCount, b.size = nil, 0, 0
 		}
-		if b.isInFlight = b.isInFlight && b.sentCount != number; len(b.writes) > 0 {
-			b.scheduleBatch(b.appender.runtime.GetLoopIndex(), b.writes[0])
+		if b.isInFlight = b.isInFlight && b.sentCount != number; len(b.groups) > 0 {
+			b.scheduleBatch(b.appender.runtime.GetLoopIndex(), b.groups[0])
 		}
 	}}, size)
 }
 
-func finishWrites(writes []*batchedWrite, address record.Address, err error) {
-	for _, write := range writes {
-		write.address, write.err = address, err
-		write.isDone.Store(true)
-		write.wake.Notify()
+func finishGroups(groups []*writeGroup, address record.Address, err error) {
+	for _, group := range groups {
+		group.address, group.err = address, err
+		group.isDone.Store(true)
+		group.wake.Notify()
 	}
 }
 

@@ -49,7 +49,7 @@ type Client struct {
 	memory  *memoryBudgets
 
 	batchers  [classCount]batcher
-	writePool sync.Pool // Of *batchedWrite.
+	groupPool sync.Pool // Of *writeGroup.
 	streams   *streamWriter
 	appender  *appender
 
@@ -77,10 +77,10 @@ func NewClient(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Wa
 		endpoint: endpoint, runtime: runtime, watcher: watcher, options: &c.options, peers: c.peers, permits: permitClient{endpoint: endpoint, isRead: true},
 		leases: readLeaseTable{endpoint: endpoint, watcher: watcher, holder: options.LeaseHolderName, volumes: map[clustermap.VolumeID]*leasedVolume{}},
 	}
-	c.writePool.New = func() any { return &batchedWrite{wake: runtime.NewSignal()} }
+	c.groupPool.New = c.newWriteGroup
 	for class := range c.batchers {
 		added := &c.batchers[class]
-		added.appender, added.class, added.flushTask = c.appender, clustermap.VolumeClass(class), added.flushBatch
+		added.client, added.appender, added.class, added.flushTask = c, c.appender, clustermap.VolumeClass(class), added.flushBatch
 	}
 	return c
 }

@@ -1,7 +1,6 @@
 package extent
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +12,6 @@ import (
 	"tenure/internal/platform/envelope"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
-	"tenure/internal/storage/record"
 )
 
 // Write reads body, which must hold exactly size bytes unless that is object.UnknownSize, to io.EOF. It returns
@@ -21,80 +19,84 @@ import (
 // pieces. An error of body is returned wrapped. After object.ErrInsufficientStorage, any part of body may be unread.
 // If a large body is a flow.TransferLimiter, each of its chunks is a step, and flow.ErrRefused means that a storage server has refused the first.
 func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error) {
-	return c.WriteWithDeadline(body, size, class, sched.Forever)
-}
-
-// WriteWithDeadline is Write, but returns object.ErrUnavailable for a small body that is not stored by deadline. A large body ignores deadline.
-func (c *Client) WriteWithDeadline(body io.Reader, size int64, class clustermap.VolumeClass, deadline time.Duration) ([]object.Piece, error) {
-	switch {
-	case size < 0 || int(class) >= classCount:
-		return nil, fmt.Errorf("write a body: size=%d or class=%d is out of range", size, class)
-	case size == 0:
-		return nil, readEnd(body, make([]byte, 1))
-	case c.appender.isStorageFull():
-		return nil, object.ErrInsufficientStorage
-	case size > smallBodyBytes:
+	if size > smallBodyBytes {
+		if err := c.checkWrite(size, class); err != nil {
+			return nil, err
+		}
 		return c.streams.writeStream(body, size, class)
 	}
-	return c.writeSmallBody(body, int(size), class, deadline)
+	piece, err := sched.WaitForResult(c.runtime, func(receiver sched.Receiver[object.Piece]) { c.StartWrite(body, size, class, sched.Forever, receiver) })
+	if piece.Length == 0 {
+		return nil, err
+	}
+	return []object.Piece{piece}, nil
+}
+
+func (c *Client) checkWrite(size int64, class clustermap.VolumeClass) error {
+	switch {
+	case size < 0 || int(class) >= classCount:
+		return fmt.Errorf("write a body: size=%d or class=%d is out of range", size, class)
+	case size > 0 && c.appender.isStorageFull():
+		return object.ErrInsufficientStorage
+	}
+	return nil
+}
+
+// StartWrite is Write for a body of at most 256 KiB, and returns once that has joined a batch. receiver gets the zero Piece for an empty body, and
+// object.ErrUnavailable for one that is not stored by deadline. The call holds memory while it reads body, which must not be a client's connection.
+func (c *Client) StartWrite(body io.Reader, size int64, class clustermap.VolumeClass, deadline time.Duration, receiver sched.Receiver[object.Piece]) {
+	write, err := batchedWrite{body: body, deadline: deadline, receiver: receiver}, c.checkWrite(size, class)
+	switch {
+	case err != nil:
+	case size == 0:
+		err = readEnd(body, make([]byte, 1))
+	default:
+		if err = c.loadBody(&write, int(size)); err == nil {
+			c.batchers[class].addWrite(&write)
+			return
+		}
+	}
+	receiver.HandleResult(object.Piece{}, err)
 }
 
 // bufferedBody is a body that may already be in memory.
 type bufferedBody interface {
-	// ReadBuffered returns all bytes, verified as at io.EOF and valid until Write returns. If it returns nil and no error, Read must be used.
+	// ReadBuffered returns all bytes, verified as at io.EOF and valid until the write has its result. If it returns nil and no error, Read must be used.
 	ReadBuffered() ([]byte, error)
 }
 
-// isSuperseded reports whether body says that the write which replaces it has arrived. Thousands of those a second would flush the cache.
-func isSuperseded(body io.Reader) bool {
-	pipelined, isPipelined := body.(interface{ HasSuccessor() bool })
-	return isPipelined && pipelined.HasSuccessor()
+// loadBody reserves the memory of write, and sets its data and its checksum.
+func (c *Client) loadBody(write *batchedWrite, size int) error {
+	weight, memory := getBatchedWeight(size), c.memory.batched
+	if !memory.Acquire(weight, 0) && !memory.Acquire(weight, min(c.options.OperationTimeout, write.deadline-c.runtime.Now())) {
+		return fmt.Errorf("%w: small bodies fill their share of MemoryBytes=%d", rpc.ErrOverloaded, c.options.MemoryBytes)
+	}
+	if err := write.readBody(size); err != nil {
+		write.received.Release()
+		memory.Release(weight)
+		return err
+	}
+	write.checksum = envelope.ComputeChecksum(write.data)
+	return nil
 }
 
-// writeSmallBody holds memory while it reads body, so its caller must not pass a client's connection.
-func (c *Client) writeSmallBody(body io.Reader, size int, class clustermap.VolumeClass, deadline time.Duration) (pieces []object.Piece, err error) {
-	// The body's own buffer, and its share of the batch's, whose capacity is less than twice its size.
-	weight := int64(buffer.GetCapacity(size) + 2*(size+record.Size))
-	if !c.memory.batched.Acquire(weight, min(c.options.OperationTimeout, max(deadline-c.runtime.Now(), 0))) {
-		return nil, fmt.Errorf("%w: small bodies fill their share of MemoryBytes=%d", rpc.ErrOverloaded, c.options.MemoryBytes)
-	}
-	defer c.memory.batched.Release(weight)
-	write, isAbandoned := c.writePool.Get().(*batchedWrite), false
-	defer func() {
-		if write.data = nil; !isAbandoned {
-			c.writePool.Put(write)
-		}
-	}()
-	if buffered, isBuffered := body.(bufferedBody); isBuffered {
-		if write.data, err = buffered.ReadBuffered(); err != nil {
-			return nil, fmt.Errorf("read the body: %w", err)
-		} else if write.data != nil && len(write.data) != size {
-			return nil, fmt.Errorf("read the body: it has %d bytes, and declares size=%d", len(write.data), size)
+func (w *batchedWrite) readBody(size int) (err error) {
+	if buffered, isBuffered := w.body.(bufferedBody); isBuffered {
+		switch w.data, err = buffered.ReadBuffered(); {
+		case err != nil:
+			return fmt.Errorf("read the body: %w", err)
+		case len(w.data) == size:
+			return nil
+		case w.data != nil:
+			return fmt.Errorf("read the body: it has %d bytes, and declares size=%d", len(w.data), size)
 		}
 	}
-	if write.data == nil {
-		received := buffer.Allocate(size)
-		defer received.Release()
-		if _, err = readFull(body, received.Bytes); err == nil {
-			err = readEnd(body, write.scratch[:])
-		}
-		if write.data = received.Bytes; err != nil {
-			return nil, err
-		}
+	w.received = buffer.Allocate(size)
+	w.data = w.received.Bytes
+	if _, err = readFull(w.body, w.data); err != nil {
+		return err
 	}
-	piece := object.Piece{Length: int64(size), Checksum: envelope.ComputeChecksum(write.data)}
-	write.loopIndex = c.runtime.GetLoopIndex()
-	if isAbandoned = !c.batchers[class].storeWrite(write, deadline); isAbandoned {
-		return nil, fmt.Errorf("%w: no volume stored the body before the request's deadline", object.ErrUnavailable)
-	}
-	if write.err != nil {
-		return nil, write.err
-	}
-	piece.Volume, piece.Extent, piece.Offset = write.address.Volume, write.address.Extent, write.address.Index*record.PayloadSize+int64(write.offset)
-	if class.GetLifetimeClass() == clustermap.ClassVolatile && c.cache.isCacheable(piece) && !isSuperseded(body) { // The next writer of a replaced key reads it first.
-		c.cache.addBody(piece, bytes.Clone(write.data))
-	}
-	return []object.Piece{piece}, nil
+	return readEnd(w.body, make([]byte, 1))
 }
 
 // errShortBody means that a body has ended before the requested bytes.
