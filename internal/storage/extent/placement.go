@@ -74,7 +74,9 @@ const (
 	// affinityCount is the number of volumes of one class that a busy client keeps appending to.
 	affinityCount = 4
 	// An affinity ends after affinityDuration, or once it has filled 1/affinityCapacityDivisor of its volume, so that load and space stay even.
-	affinityDuration        = 2 * time.Second
+	affinityDuration = 2 * time.Second
+	// A client counts as busy for busyDuration after a batch with several bodies, so a single body between two such batches starts an affinity too.
+	busyDuration            = 50 * time.Millisecond
 	affinityCapacityDivisor = 16
 )
 
@@ -96,6 +98,8 @@ type placer struct {
 	routedMap  *clustermap.Map
 	targets    [classCount][]*target
 	affinities [classCount][affinityCount]affinity
+	// busyUntil is busyDuration after the latest batch with several bodies.
+	busyUntil [classCount]time.Duration
 }
 
 // selectTarget returns a random one of the healthiest open volumes with the copy count of class, preferring
@@ -127,6 +131,9 @@ func (p *placer) selectTarget(class clustermap.VolumeClass, worst rank, now time
 // selectBatchTarget is selectTarget for a batch. Once bodies share batches, it returns to the same few
 // volumes for a while, whose connections and files are then in use already. Each has one batch in flight.
 func (p *placer) selectBatchTarget(u *upload, worst rank, now time.Duration) *target {
+	if u.bodyCount > 1 {
+		p.busyUntil[u.class] = now + busyDuration
+	}
 	for index := range p.affinities[u.class] {
 		current := &p.affinities[u.class][index]
 		isValid := now < current.expiry && current.remainingBytes > 0 && current.target.acceptsAppends(now) && current.target.getRank(now) == rankHealthy
@@ -139,7 +146,7 @@ func (p *placer) selectBatchTarget(u *upload, worst rank, now time.Duration) *ta
 		}
 		if selected = p.preferShorterQueue(selected, u.class, now); !isValid || selected != current.target {
 			*current = affinity{target: selected}
-			if selected != nil && u.bodyCount > 1 {
+			if selected != nil && now < p.busyUntil[u.class] {
 				current.expiry, current.remainingBytes = now+affinityDuration, selected.capacityBytes/affinityCapacityDivisor
 			}
 		}
