@@ -2,10 +2,10 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"errors"
 	"io"
-	"slices"
 	"testing"
 	"time"
 
@@ -105,9 +105,21 @@ func TestDownloadWaitsForItsLastHeldReplicaUnlessItsBytesHaveMoved(t *testing.T)
 				})
 				servers := f.listHolders(listAddresses(lastPiece)[0])
 				f.restartServers(servers[0]) // This seals the volume.
-				f.waitForCondition("the volume is collected", func() bool { return f.maps.latest.FindVolume(lastPiece.Volume) == nil })
-				// The volume may have moved before its collection.
-				servers = slices.DeleteFunc(slices.Clone(f.servers), func(server *node) bool { return !server.device.CanReadRecord(listAddresses(lastPiece)[0]) })
+				// The volume may move before its collection, and the lease may then hold the replica that it has left too.
+				lastVolume := f.maps.latest.FindVolume(lastPiece.Volume)
+				require.True(t, f.WaitUntil(copyRecoveryTimeout, func() bool {
+					volume := f.maps.latest.FindVolume(lastPiece.Volume)
+					lastVolume = cmp.Or(volume, lastVolume)
+					return volume == nil
+				}), "the volume is collected")
+				servers = nil
+				for _, server := range f.servers {
+					if isHolder := server.device.CanReadRecord(listAddresses(lastPiece)[0]); isHolder && lastVolume.HasServer(server.name) {
+						servers = append(servers, server)
+					} else if isHolder {
+						f.replaceDisk(server)
+					}
+				}
 				require.Len(t, servers, 2)
 				f.replaceDisk(servers[0])
 				f.Sleep(time.Second)
