@@ -46,7 +46,7 @@ groups:
         expr: max(tenure_controller_degraded_volumes) > 0
         for: 30m
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} volumes have only one complete, reachable copy."}
+        annotations: {summary: "{{ $value }} volumes lack a complete, reachable copy."}
       - alert: TenureNoWritableVolume
         expr: max(tenure_map_volumes{state="open"}) == 0 or sum(tenure_storage_free_bytes > bool 0) < 2
         for: 1m
@@ -55,7 +55,7 @@ groups:
       - alert: TenureRecordsLost
         expr: increase(tenure_storage_lost_records_total[1h]) > 0
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} found records that are invalid in both copies."}
+        annotations: {summary: "{{ $labels.instance }} found records that are invalid in every copy."}
       - alert: TenureWritesLost
         expr: tenure_storage_witnessed_writes_lost == 1
         labels: {severity: critical}

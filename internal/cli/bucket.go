@@ -26,18 +26,21 @@ func newBucketCommand() *cobra.Command {
 
 func newBucketSetCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "set BUCKET", Short: "Make a bucket a cache, or give it a lifetime or a quota", Args: requireArguments(1),
+		Use: "set BUCKET", Short: "Make a bucket a cache, or give it a lifetime, a quota or a third copy", Args: requireArguments(1),
 		Long: `Change the limits of a bucket. A limit whose flag is not passed keeps its value, and the value 0 removes a limit.
 
 --cache-size and --expire-after DELETE objects, also under a create-only rule. Raising the limit later does not bring them back.
-So in a bucket that holds objects, setting or lowering them, or lowering --cache-min-age, needs a confirmation or --yes.`,
-		Example: "  tenure bucket set build-cache --cache-size 20TiB\n  tenure bucket set releases --quota 500GiB",
+So in a bucket that holds objects, setting or lowering them, or lowering --cache-min-age, needs a confirmation or --yes.
+
+--copies applies to new writes when this command returns. Existing objects are converted in the background, as 'tenure bucket list' shows.`,
+		Example: "  tenure bucket set build-cache --cache-size 20TiB\n  tenure bucket set releases --quota 500GiB --copies 3",
 	}
 	flags := command.Flags()
 	flags.String("cache-size", "", "evict the least recently used objects above this size")
 	flags.String("quota", "", "refuse writes above this size")
 	flags.Duration("cache-min-age", 0, fmt.Sprintf("never evict an object younger than this (0 selects %v)", clustermap.DefaultCacheMinAge))
 	flags.Duration("expire-after", 0, "delete every object at this age, such as 90s or 48h")
+	copyCount := flags.Int("copies", 0, "store each object on this many hosts: 2 or 3")
 	confirmRemoval := addConfirmationFlag(command)
 	return bindAdminAction(command, func(c adminContext) (err error) {
 		var change controllerrpc.LimitsChange
@@ -49,13 +52,23 @@ So in a bucket that holds objects, setting or lowering them, or lowering --cache
 		if err = errors.Join(errs[:]...); err != nil {
 			return err
 		}
+		if flags.Changed("copies") {
+			if change.CopyCount = copyCount; *copyCount < clustermap.MinReplicaCount || *copyCount > clustermap.MaxReplicaCount {
+				return fmt.Errorf("--copies %d is invalid; use %d or %d", *copyCount, clustermap.MinReplicaCount, clustermap.MaxReplicaCount)
+			}
+		}
 		if change == (controllerrpc.LimitsChange{}) {
-			return errors.New("pass at least one of --cache-size, --cache-min-age, --expire-after and --quota")
+			return errors.New("pass at least one of --cache-size, --cache-min-age, --expire-after, --quota and --copies")
 		}
 		name := strings.TrimPrefix(c.arguments[0], "s3://")
 		bucket, _, err := c.FindBucket(name)
 		if err != nil {
 			return fmt.Errorf("%w; see 'tenure bucket list'", err)
+		}
+		if *copyCount > bucket.Limits.GetCopyCount() {
+			if err := checkThirdCopy(c, bucket); err != nil {
+				return fmt.Errorf("bucket %q keeps its settings: %w", name, err)
+			}
 		}
 		removal, err := describeRemoval(c, bucket, change)
 		if err == nil && removal != "" {
@@ -66,6 +79,14 @@ So in a bucket that holds objects, setting or lowering them, or lowering --cache
 		}
 		return c.ControllerClient.SetBucketLimits(name, change)
 	})
+}
+
+func checkThirdCopy(c adminContext, bucket *clustermap.Bucket) error {
+	_, byteCount, err := c.MeasureBucket(bucket.ID)
+	if err != nil {
+		return err
+	}
+	return c.ReadStatus().CheckThirdCopy(byteCount)
 }
 
 // describeRemoval returns "" unless change lets expiry or eviction remove existing objects of bucket sooner.
@@ -136,15 +157,15 @@ func printBucketUsage(c adminContext, useJSON bool) error {
 	if useJSON {
 		return c.printJSON(buckets)
 	}
-	c.printf("BUCKET\tOBJECTS\tSIZE\tUPLOADS\tCACHE SIZE\tMIN AGE\tEXPIRE AFTER\tQUOTA\tRETENTION AGE\tHIT RATIO\tEVICTED\n")
+	c.printf("BUCKET\tOBJECTS\tSIZE\tUPLOADS\tCACHE SIZE\tMIN AGE\tEXPIRE AFTER\tQUOTA\tRETENTION AGE\tHIT RATIO\tEVICTED\tCOPIES\n")
 	for _, bucket := range buckets {
 		uploads := "-"
 		if bucket.UploadBytes > 0 {
 			uploads = admin.FormatBytes(bucket.UploadBytes)
 		}
-		c.printf("%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", bucket.Name, humanize.Comma(bucket.ObjectCount), admin.FormatBytes(bucket.ObjectBytes), uploads,
+		c.printf("%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", bucket.Name, humanize.Comma(bucket.ObjectCount), admin.FormatBytes(bucket.ObjectBytes), uploads,
 			bucket.FormatCacheSize(), admin.FormatSeconds(bucket.CacheMinAgeSeconds), admin.FormatSeconds(bucket.ExpireAfterSeconds), bucket.FormatQuota(),
-			admin.FormatSeconds(bucket.RetentionAgeSeconds), bucket.FormatHitRatio(), bucket.FormatEvictions())
+			admin.FormatSeconds(bucket.RetentionAgeSeconds), bucket.FormatHitRatio(), bucket.FormatEvictions(), bucket.FormatCopies())
 	}
 	return nil
 }

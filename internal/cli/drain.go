@@ -94,6 +94,9 @@ func startCheckedDrain(c adminContext, status *admin.Status) error {
 	if err := status.CheckDrainTargets(node); err != nil {
 		return err
 	}
+	if count := status.CountReducedVolumes(node); count > 0 {
+		fmt.Fprintf(c.progress, "Warning: storage servers remain on only two hosts, so %d volumes will have two copies in place of three until you add a host.\n", count)
+	}
 	return c.ControllerClient.DrainCheckedServer(node.Name, node.Role == config.RoleMetadata, status.DrainedNames)
 }
 

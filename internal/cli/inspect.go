@@ -58,17 +58,17 @@ func newLocateCommand() *cobra.Command {
 func newFsckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fsck",
-		Short: "Check that every live pointer has two good copies",
-		Long: `Read both copies of every object and uploaded part, and verify their checksums.
+		Short: "Check that every live pointer has all of its copies",
+		Long: `Read every copy of every object and uploaded part, and verify their checksums.
 
 It is safe on a cluster under load. A server that finds its copy damaged repairs it
-from the other one, so run fsck again to confirm.
+from another one, so run fsck again to confirm.
 
 The exit status is 4 if a piece is lost: each of its copies is damaged or lost. It is
-otherwise 1 if a piece has one good copy, or is unreachable: it has no good copy, but
+otherwise 1 if a piece lacks a copy, or is unreachable: it has no good copy, but
 a server that may hold one does not answer.
 
---delete-lost then deletes each version whose copies are both "lost": every server
+--delete-lost then deletes each version whose copies are all "lost": every server
 that may have held it was declared lost with 'tenure drain --lost'. It ignores write
 rules. Reads of those keys then get 404, and creates succeed.`,
 		Args: requireArguments(0),
@@ -108,12 +108,12 @@ rules. Reads of those keys then get 404, and creates succeed.`,
 	})
 }
 
-// buildCheckError returns nil if every piece has two good copies.
+// buildCheckError returns nil if all copies of every piece are good.
 func buildCheckError(report admin.CheckReport) error {
 	if report.CountProblems() == 0 {
 		return nil
 	}
-	err := fmt.Errorf("%d pieces lack a verified second copy, and %d have no good copy: %d are unreachable, and %d are lost",
+	err := fmt.Errorf("%d pieces lack a verified copy, and %d have no good copy: %d are unreachable, and %d are lost",
 		report.DegradedCount, report.UnreachableCount+report.LostCount, report.UnreachableCount, report.LostCount)
 	if report.LostCount > 0 {
 		return exitError{error: err, status: exitStatusDataLost}
@@ -140,7 +140,7 @@ func deleteLost(c adminContext, lost []admin.PieceProblem, concurrency int, conf
 	if table, isBuffered := c.output.(*tabwriter.Writer); isBuffered { // The keys must precede the question.
 		_ = table.Flush()
 	}
-	if err := confirm(c, fmt.Sprintf("This deletes %d objects or parts whose copies are both lost.", len(lost))); err != nil {
+	if err := confirm(c, fmt.Sprintf("This deletes %d objects or parts whose copies are all lost.", len(lost))); err != nil {
 		return err
 	}
 	deletedCount, err := c.DeleteLost(lost, concurrency)

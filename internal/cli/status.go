@@ -90,7 +90,7 @@ func pollStatusFrom(c adminContext, readStatus func() *admin.Status, timeout tim
 
 func printStatus(c adminContext, status *admin.Status, listNodes, listShards bool) {
 	if status.Healthy && len(status.Warnings) == 0 {
-		c.printf("Health\tgood: every node is ready, every shard is served, every volume has two copies\n")
+		c.printf("Health\tgood: every node is ready, every shard is served, every volume has its copies\n")
 	} else {
 		c.printf("Health\t%s\n", status.FormatHealth())
 	}

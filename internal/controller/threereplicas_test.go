@@ -16,12 +16,12 @@ func runThreeReplicaCluster(t *testing.T, storageCount int, test func(c *cluster
 	t.Helper()
 	for seed := range limitSeedCount(3) {
 		runEmptyCluster(t, seed, func(c *cluster) {
-			c.options.ReplicaCount = clustermap.MaxReplicaCount
+			c.options.BucketCopyCount = clustermap.MaxReplicaCount
 			c.startProcesses(shape{metadataCount: 1, storageCount: storageCount, gatewayCount: 1})
 			c.waitUntilBalanced(2*time.Second, 1)
 			require.NoError(t, c.getClient().CreateBucket(object.Caller{}, bucketName))
 			c.Sleep(2 * time.Second)
-			c.removeAllVolumes() // The first volumes were allocated while only two servers had registered.
+			c.removeAllVolumes() // No collector runs, so the empty volumes of two replicas would stay.
 			c.Sleep(2 * time.Second)
 			c.writeObjects(60)
 			for _, key := range c.written {

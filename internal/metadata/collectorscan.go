@@ -23,10 +23,12 @@ type PauseFunc func(entryCount int) error
 // VisitFunc receives an entry that a scan has selected. It may block, and may keep entry. Its error ends the scan.
 type VisitFunc func(entry *metadatarpc.Entry) error
 
-// Evacuation lists the condemned volumes whose pointers a scan of one shard has visited.
+// Evacuation lists the volumes whose pointers a scan of one shard has visited.
 type Evacuation struct {
 	ShardStatus
 	Volumes []clustermap.VolumeID // Sorted.
+	// MapVersion is that of the map which has selected Volumes.
+	MapVersion clustermap.Version
 }
 
 // keyRange is the index keys from lower up to but excluding upper.
@@ -95,12 +97,21 @@ func (s *Server) planScan(id clustermap.ShardID, plan func(current *clustermap.M
 // ScanCondemned visits, in one snapshot, every entry that is not covered and points into one of condemned, which the server's
 // map has condemned. It reads only the groups that have a row of one of them, so it reads nothing for volumes that expired whole.
 func (s *Server) ScanCondemned(id clustermap.ShardID, condemned []clustermap.VolumeID, pause PauseFunc, visit VisitFunc) (Evacuation, error) {
+	return s.scanVolumes(id, pause, visit, func(volumes []clustermap.VolumeID, current *clustermap.Map, group *usage.Group) []clustermap.VolumeID {
+		return group.AppendUncovered(volumes, current, condemned)
+	})
+}
+
+// scanVolumes reads each group for which appendSelected appends a volume, and visits its entries that point into any appended volume.
+func (s *Server) scanVolumes(
+	id clustermap.ShardID, pause PauseFunc, visit VisitFunc, appendSelected func([]clustermap.VolumeID, *clustermap.Map, *usage.Group) []clustermap.VolumeID,
+) (Evacuation, error) {
 	var ranges []keyRange
 	var volumes []clustermap.VolumeID
 	view, err := s.planScan(id, func(current *clustermap.Map, table *usage.Table) {
 		for _, group := range table.Groups {
 			previousCount := len(volumes)
-			if volumes = group.AppendUncovered(volumes, current, condemned); len(volumes) == previousCount {
+			if volumes = appendSelected(volumes, current, &group); len(volumes) == previousCount {
 				continue
 			}
 			if group.Key.IsUpload {
@@ -115,7 +126,7 @@ func (s *Server) ScanCondemned(id clustermap.ShardID, condemned []clustermap.Vol
 	}
 	defer view.snapshot.Close()
 	slices.Sort(volumes)
-	result := Evacuation{view.status, slices.Compact(volumes)}
+	result := Evacuation{view.status, slices.Compact(volumes), view.clusterMap.Version}
 	var footprint usage.Footprint
 	return result, scanRanges(view.snapshot, ranges, pause, func(indexKey, value []byte) error {
 		err := readFootprint(&footprint, indexKey, value)
@@ -135,6 +146,13 @@ func (e *Evacuation) Includes(piece object.Piece) bool {
 // FinishEvacuation removes the shard's rows of the volumes of done. For each piece in them that
 // the scan visited, Relocate has succeeded, or has returned ErrEntryChanged for an object.
 func (s *Server) FinishEvacuation(done Evacuation) {
+	s.finishScan(done, func(_ *clustermap.Map, tracker *usageTracker) {
+		tracker.total.RemoveVolumes(func(id clustermap.VolumeID) bool { return done.Includes(object.Piece{Volume: id}) })
+	})
+}
+
+// finishScan calls update with the current counts of the shard, if that has the epoch of done.
+func (s *Server) finishScan(done Evacuation, update func(*clustermap.Map, *usageTracker)) {
 	target, err := s.findServingShard(done.ID)
 	if err != nil || target.epoch != done.Epoch || len(done.Volumes) == 0 {
 		return
@@ -144,7 +162,7 @@ func (s *Server) FinishEvacuation(done Evacuation) {
 	defer l.mutex.Unlock()
 	if view, err := target.takeCountedView(); err == nil {
 		view.snapshot.Close()
-		l.total.RemoveVolumes(func(id clustermap.VolumeID) bool { return done.Includes(object.Piece{Volume: id}) })
+		update(view.clusterMap, l)
 	}
 }
 

@@ -113,6 +113,7 @@ func buildOptions(settings *config.Config, self config.Node) role.Options {
 	options.Metadata.Index.CacheBytes = int(settings.Cluster.IndexCacheSize.GetValue())
 	options.Metadata.FitMemoryLimit(readMemoryLimit())
 	options.Controller.ShardCount = settings.Cluster.ShardCount
+	options.Controller.BucketCopyCount = settings.Cluster.CopyCount
 	options.Controller.RepairDelay = settings.Cluster.RepairDelay.GetValue()
 	options.Controller.VolumeCapacityBytes, options.Controller.MaxVolumeCapacityBytes = settings.Cluster.GetVolumeSizes()
 	options.Storage.ScrubPeriod = settings.Cluster.ScrubPeriod.GetValue()

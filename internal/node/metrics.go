@@ -172,7 +172,7 @@ func (s *storageService) collectMetrics(sample *telemetry.Sample) {
 	sample.AddCounter("storage_transferred_bytes_total", "Bytes received for repair, drain and catch-up.", float64(server.TransferredBytes))
 	sample.AddCounter("storage_scrubbed_bytes_total", "Bytes verified by the scrub.", float64(server.ScrubbedBytes))
 	sample.AddCounter("storage_repaired_records_total", "Records restored from the other copy.", float64(server.RepairedRecordCount))
-	sample.AddCounter("storage_lost_records_total", "Records found invalid in both copies.", float64(server.LostRecordCount))
+	sample.AddCounter("storage_lost_records_total", "Records found invalid in every copy.", float64(server.LostRecordCount))
 }
 
 func (b *backendService) collectMetrics(sample *telemetry.Sample) {
@@ -214,7 +214,7 @@ func collectControllerMetrics(sample *telemetry.Sample, statistics controller.St
 		sample.AddGauge("controller_late_ping_ratio", "Share of the gateways' recent pings that the metadata server answered late.", status.LatePingRatio, "owner", status.Member.Name)
 	}
 	sample.AddGauge("controller_down_storage_servers", "Storage servers that do not answer.", float64(statistics.DownStorageServerCount))
-	sample.AddGauge("controller_degraded_volumes", "Volumes with one complete, reachable copy.", float64(statistics.DegradedVolumeCount))
+	sample.AddGauge("controller_degraded_volumes", "Volumes with some, but not all, copies complete and reachable.", float64(statistics.DegradedVolumeCount))
 	sample.AddGauge("controller_lost_volumes", "Volumes that may have lost objects with a server that was declared lost.", float64(statistics.LostVolumeCount))
 	sample.AddGauge("controller_unavailable_volumes", "Volumes with no complete, reachable copy.", float64(statistics.UnavailableVolumeCount))
 	sample.AddGauge("controller_pending_copies", "Volumes that repair or drain has yet to copy.", float64(statistics.PendingCopyCount))

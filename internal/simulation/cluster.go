@@ -85,8 +85,10 @@ type cluster struct {
 	monitor *backendmodel.Monitor
 	ledger  *backendmodel.Ledger
 	maps    mapChecker
-	// lossyStorageNode is the only storage server that ever loses synced data, once one has.
+	// lossyStorageNode is the storage server that loses synced data, once one has.
 	lossyStorageNode *node
+	// secondLossyNode has lost its disk together with lossyStorageNode. No synced data is lost after that.
+	secondLossyNode *node
 	// lossyBackendNode is the backend server that most recently lost synced data.
 	lossyBackendNode *node
 	// lostHost, if set, never runs again.

@@ -303,7 +303,7 @@ func (c *cluster) claimDataLoss(n *node) bool {
 		if c.lossyStorageNode == nil {
 			c.lossyStorageNode = n
 		}
-		return c.lossyStorageNode == n
+		return c.lossyStorageNode == n && c.secondLossyNode == nil
 	}
 	if c.hasHiddenBackendDisks() {
 		return false

@@ -56,7 +56,7 @@ func (c *cluster) exitProcess(n *node, process *simulator.Process, reason error)
 	if n.isDuplicate {
 		return
 	}
-	if errors.Is(reason, controllerrpc.ErrRejected) && n.duplicate == nil && n == c.lossyStorageNode {
+	if errors.Is(reason, controllerrpc.ErrRejected) && n.duplicate == nil && (n == c.lossyStorageNode || n == c.secondLossyNode) {
 		n.eraseDisk() // As the refusal of a replaced disk advises.
 	}
 	c.Schedule(supervisorDelay, func() { c.startNode(n) })
@@ -100,7 +100,7 @@ func (c *cluster) replacePausedProcess(n *node) func() {
 // swapAddresses restarts n and another node of its role, each at the other's address.
 func (c *cluster) swapAddresses(n *node) func() {
 	pair := []*node{n, c.chooseNode(n.role)}
-	if pair[1] == n || slices.ContainsFunc(pair, func(n *node) bool { return n.address != "" || n == c.lossyStorageNode }) {
+	if pair[1] == n || slices.ContainsFunc(pair, func(n *node) bool { return n.address != "" || n == c.lossyStorageNode || n == c.secondLossyNode }) {
 		return nil
 	}
 	restartAt := func(addresses ...string) {

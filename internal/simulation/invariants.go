@@ -76,7 +76,11 @@ func (m *mapChecker) checkSuccessor(next *clustermap.Map) error {
 	}
 	m.countPlacementChanges(next)
 	for before := range previous.Volumes.IterateVolumes() {
-		switch after := next.FindVolume(before.ID); {
+		after := next.FindVolume(before.ID)
+		if after != nil {
+			m.countReplicaChange(before, after)
+		}
+		switch {
 		case after == nil:
 			s.CountFault("reached: volume deleted")
 		case after.State < before.State:
@@ -85,7 +89,7 @@ func (m *mapChecker) checkSuccessor(next *clustermap.Map) error {
 			s.CountFault("reached: partial copy")
 		case len(after.FormerServers) < len(before.FormerServers):
 			s.CountFault("reached: former server released")
-		case !slices.Equal(after.ListServers(), before.ListServers()):
+		case len(after.Replicas) == len(before.Replicas) && !slices.Equal(after.ListServers(), before.ListServers()):
 			s.CountFault("reached: volume copied")
 			if len(after.Replicas) > clustermap.MinReplicaCount {
 				s.CountFault("reached: volume of three replicas copied")
@@ -105,10 +109,13 @@ func (c *cluster) checkSyncedCopies(key string, version *object.Object) {
 		if volume == nil || volume.State == clustermap.VolumeCondemned {
 			continue
 		}
+		if !c.scenario.ChangesCopyCounts && volume.Class.GetCopyCount() < c.scenario.Options.Controller.BucketCopyCount {
+			c.Fail(fmt.Errorf("R39: key=%q is in volume %+v, expected a class of %d copies", key, volume, c.scenario.Options.Controller.BucketCopyCount))
+		}
 		address := record.Address{Volume: piece.Volume, Extent: piece.Extent, Index: (piece.Offset + piece.Length - 1) / record.PayloadSize}
 		copyCount := 0
 		for _, n := range c.nodes {
-			if n == c.lossyStorageNode || n.device != nil && n.device.HasRecord(address) {
+			if n == c.lossyStorageNode || n == c.secondLossyNode || n.device != nil && n.device.HasRecord(address) {
 				copyCount++
 			}
 		}

@@ -88,7 +88,7 @@ func (c *cluster) checkOwnership() error {
 	return nil
 }
 
-// checkRecovery verifies that the healed cluster converges, serves every key and has two copies of every object.
+// checkRecovery verifies that the healed cluster converges, serves every key and has all copies of every object.
 func (w *workload) checkRecovery() error {
 	w.isStopping = true
 	err := w.waitForSuccess("finishing the clients' requests", func() error {
@@ -111,7 +111,7 @@ func (w *workload) checkRecovery() error {
 	}
 	for _, key := range append(slices.Clone(w.keys), documentKey) {
 		if err == nil {
-			err = w.waitForSuccess("reading both copies of "+key, func() error { return final.checkKey(key) })
+			err = w.waitForSuccess("reading every copy of "+key, func() error { return final.checkKey(key) })
 		}
 	}
 	for _, check := range w.finalChecks {
@@ -172,7 +172,7 @@ func (c *cluster) waitForCollection() error {
 	})
 }
 
-// checkKey records a final read of key, and reads both of its copies.
+// checkKey records a final read of key, and reads each of its copies.
 func (c *client) checkKey(key string) error {
 	if err := c.sendAttempt(c.newGet(key)); errors.Is(err, object.ErrNoSuchKey) {
 		return nil

@@ -42,6 +42,8 @@ type Scenario struct {
 	HostCount int
 	// MovesBackendSlots adds a backend server, and keeps draining servers while the faults last.
 	MovesBackendSlots bool
+	// ChangesCopyCounts adds a bucket, and keeps changing the copy counts of two buckets while the faults last.
+	ChangesCopyCounts bool
 	// MaxThinkTime bounds the delay between a client's requests.
 	MaxThinkTime time.Duration
 	// LargeBodyProbability is the share of the bodies that are streamed in several chunks.
@@ -77,8 +79,8 @@ type Scenario struct {
 
 // String summarizes the scenario in one line.
 func (s *Scenario) String() string {
-	return fmt.Sprintf("seed=%d backend=%q mode=%s hosts=%d gateways=%d metadata=%d storage=%d replicas=%d shards=%d clients=%d lease=%v retry_window=%v",
-		s.Seed, s.BackendModel, s.Mode, s.HostCount, s.GatewayCount, s.MetadataCount, s.StorageCount, s.Options.Controller.ReplicaCount,
+	return fmt.Sprintf("seed=%d backend=%q mode=%s hosts=%d gateways=%d metadata=%d storage=%d copies=%d shards=%d clients=%d lease=%v retry_window=%v",
+		s.Seed, s.BackendModel, s.Mode, s.HostCount, s.GatewayCount, s.MetadataCount, s.StorageCount, max(clustermap.MinReplicaCount, s.Options.Controller.BucketCopyCount),
 		s.Options.Controller.ShardCount, s.ClientCount, s.Options.Controller.LeaseDuration, s.Options.Metadata.RetryWindow)
 }
 
@@ -130,11 +132,13 @@ func NewScenario(seed uint64) Scenario {
 	}
 	// With three hosts, or after a failure, such a run also has volumes of two replicas.
 	if random.IntN(3) == 0 {
-		scenario.Options.Controller.ReplicaCount = clustermap.MaxReplicaCount
+		scenario.Options.Controller.BucketCopyCount = clustermap.MaxReplicaCount
 		if scenario.HostCount == 0 {
 			scenario.StorageCount += random.IntN(2)
 		}
 	}
+	// A conversion takes several rounds of collection, so it needs the short ones.
+	scenario.ChangesCopyCounts = scenario.Options.Controller.DayLength != 0 && random.IntN(3) == 0
 	return scenario
 }
 

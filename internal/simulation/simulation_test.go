@@ -73,6 +73,7 @@ func TestSeeds(t *testing.T) {
 			"reached: shard moved by seal": 0.2, "reached: shard moved by release": 0.2, "reached: volume copied": 0.1, "reached: bucket deleted": 0.2,
 			"reached: read of an evicted object": 1, "reached: cached object refreshed": 0.05, "reached: group removed": 0.02,
 			"reached: volume of three replicas copied": 0.05, "reached: self-copy": 1, "reached: identical put": 1,
+			"reached: replica added": 0.2, "reached: replica removed": 0.01, "reached: volume promoted": 0.05, "reached: volume demoted": 0.005,
 			"reached: shard weight raised": 0.01, "reached: unflushed shard moved by seal": 0.02,
 		} {
 			require.GreaterOrEqual(t, float64(summary.Counts[kind]), minimumPerRun*float64(summary.RunCount), "too little coverage of %q", kind)

@@ -44,6 +44,9 @@ func startWorkload(c *cluster) *workload {
 	if c.DrawChance(0.3) {
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 4}).runAccessRounds)
 	}
+	if c.scenario.ChangesCopyCounts {
+		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 5}).runCopyCountChanges)
+	}
 	if c.scenario.Options.Controller.DayLength != 0 {
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 1}).runExpiration)
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 2}).runCache)

@@ -14,7 +14,7 @@ func TestCheckListsTheKeysOfSilentServers(t *testing.T) {
 		server.Pause()
 	}
 	output, err := f.RunCommand("fsck")
-	require.ErrorContains(t, err, "lack a verified second copy")
+	require.ErrorContains(t, err, "lack a verified copy")
 	for _, key := range keys {
 		require.Regexp(t, `"`+key+`".*unreachable.*unreachable`, output)
 	}

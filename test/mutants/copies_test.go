@@ -5,5 +5,14 @@ func init() {
 		newMutant(39, "a slow server costs a body its third copy", "storage/extent/placement.go",
 			" && (allowsFallback || candidate.bestRank != rankFallback)", " && (allowsFallback || true)").
 			setTest("internal/storage/extent", "TestBodyGetsThreeCopiesWhileThreeServersWork"),
+		newMutant(39, "an owner accepts a pointer with too few copies", "metadata/write.go", " || volume.GetAcceptedCopyCount() < copyCount", "").
+			setTest("internal/simulation", "TestWriteInProgressGetsTheThirdCopy"),
+		newMutant(39, "counts from before a bucket's third copy demote a volume", "cluster/clustermap/copies.go", " || d.GetCopiesChangedAt() > confirmedVersion", "").
+			setTest("internal/cluster/clustermap", "TestDemotionNeedsCountsThatFollowEveryChange"),
+		newMutant(39, "counts from before the refusal of pointers demote a volume", "cluster/clustermap/copies.go", " && volume.ChangedAt <= confirmedVersion", "").
+			setTest("internal/cluster/clustermap", "TestDemotionNeedsCountsThatFollowEveryChange"),
+		newMutant(39, "a volume is demoted with the pointers of a bucket of three copies", "metadata/collector/reporter.go",
+			"== clustermap.MaxReplicaCount", "> clustermap.MaxReplicaCount").
+			setTest("internal/simulation", "TestDemotionLeavesEveryCopyOfANeighbor"),
 	)
 }

@@ -59,7 +59,7 @@ func TestFsckCountsUnreachablePiecesApartFromLostOnes(t *testing.T) {
 		output, err := f.RunCommand("fsck", "--json")
 		var report admin.CheckReport
 		require.NoError(t, json.Unmarshal([]byte(output), &report))
-		require.ErrorContains(t, err, fmt.Sprintf("%d pieces lack a verified second copy, and %d have no good copy: %d are unreachable, and %d are lost",
+		require.ErrorContains(t, err, fmt.Sprintf("%d pieces lack a verified copy, and %d have no good copy: %d are unreachable, and %d are lost",
 			oneCopyCount, unreachableCount+lostCount, unreachableCount, lostCount))
 		require.Equal(t, []int{oneCopyCount, unreachableCount, lostCount}, []int{int(report.DegradedCount), int(report.UnreachableCount), int(report.LostCount)})
 		var exit *exec.ExitError

@@ -143,7 +143,7 @@ func TestReportsOfDamagedRecords(t *testing.T) {
 	f.requireValues("storage-1", bounds{"tenure_storage_lost_records_total": expectAtLeast(1), "tenure_storage_repaired_records_total": expectExactly(1)})
 	require.Zero(t, countStatuses()[http.StatusOK])
 	output, _ := f.RunCommand("status")
-	require.Regexp(t, `Warning +storage-1.* found records that are invalid in both copies`, output)
+	require.Regexp(t, `Warning +storage-1.* found records that are invalid in every copy`, output)
 }
 
 func TestReportsOfAFullStore(t *testing.T) {

@@ -43,6 +43,12 @@ func (v *Volume) GetAcceptedCopyCount() int {
 	return v.Class.GetCopyCount()
 }
 
+// IsMisplaced reports whether a bucket and a volume exist, and the volume is meant for another copy count.
+func (m *Map) IsMisplaced(bucketID BucketID, volumeID VolumeID) bool {
+	bucket, volume := m.FindBucket(bucketID), m.FindVolume(volumeID)
+	return bucket != nil && volume != nil && volume.Class.GetCopyCount() != bucket.Limits.GetCopyCount()
+}
+
 // LacksReplica reports whether v has fewer replicas than its class requires.
 func (v *Volume) LacksReplica() bool { return len(v.Replicas) < v.Class.GetCopyCount() }
 

@@ -158,7 +158,7 @@ func (m *Map) GetVolatileClass(bucket BucketID) VolumeClass {
 
 // ListUsedClasses reports for each class whether it needs open volumes.
 func (m *Map) ListUsedClasses() (isUsed [ClassCount]bool) {
-	isUsed[ClassStable], isUsed[ClassVolatile] = true, true
+	isUsed[ClassStable], isUsed[ClassVolatile] = len(m.Buckets) == 0, len(m.Buckets) == 0
 	for index := range m.Buckets {
 		copyCount := m.Buckets[index].Limits.GetCopyCount()
 		isUsed[ClassStable.WithCopyCount(copyCount)], isUsed[ClassVolatile.WithCopyCount(copyCount)] = true, true

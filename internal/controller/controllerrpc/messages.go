@@ -297,14 +297,17 @@ type VolumeSummary struct {
 	OpenCount      int
 	SealedCount    int
 	CondemnedCount int
-	// DegradedCount counts the volumes with one complete, reachable replica, and UnavailableCount those with none.
+	// DegradedCount counts the volumes of whose replicas only some are complete and reachable, SingleCopyCount those with one such, and UnavailableCount those with none.
+	SingleCopyCount  int
 	DegradedCount    int
 	UnavailableCount int
-	// SharedHostCount counts the volumes whose two servers are on one host. DegradedCount includes them.
+	// MissingReplicaCount counts the sealed volumes, and the open ones with records, that list two replicas and should have three.
+	MissingReplicaCount int
+	// SharedHostCount counts the volumes with two servers on one host. DegradedCount includes them.
 	SharedHostCount int
-	// SharedZoneCount counts the sealed volumes, and the open ones with records, whose two servers are in one zone, if there are several zones.
+	// SharedZoneCount counts the sealed volumes, and the open ones with records, with two servers in one zone, although another zone has none.
 	SharedZoneCount int
-	// DamagedCount counts the volumes with records that are invalid in both replicas, and that are not marked as lost.
+	// DamagedCount counts the volumes with records that are invalid in all replicas, and that are not marked as lost.
 	DamagedCount int
 	// UnmergedCount counts the volumes that have a former server, which may hold records that all replicas lack.
 	UnmergedCount int
@@ -318,14 +321,14 @@ type VolumeSummary struct {
 	RebalanceCopyCount int
 }
 
-// CopyStatus is the progress of moving one replica from the server Previous to the server Target.
+// CopyStatus is the progress of moving one replica from the server Previous to the server Target. Without Previous, it adds a replica.
 type CopyStatus struct {
 	Volume   clustermap.VolumeID
 	Previous string
 	// Source is the server whose replica is being read.
 	Source string
 	Target string
-	// Reason is "server down", "disk failed", "replica incomplete", "shared host", "drain" or "rebalance".
+	// Reason is "server down", "disk failed", "replica incomplete", "shared host", "drain", "missing replica", "shared zone" or "rebalance".
 	Reason      string
 	CopiedBytes int64
 	TotalBytes  int64

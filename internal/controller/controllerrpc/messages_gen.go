@@ -3394,9 +3394,9 @@ func (z *Suspicion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VolumeSummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 15
 	// string "OpenCount"
-	o = append(o, 0x8d, 0xa9, 0x4f, 0x70, 0x65, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = append(o, 0x8f, 0xa9, 0x4f, 0x70, 0x65, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.OpenCount)
 	// string "SealedCount"
 	o = append(o, 0xab, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -3404,12 +3404,18 @@ func (z *VolumeSummary) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "CondemnedCount"
 	o = append(o, 0xae, 0x43, 0x6f, 0x6e, 0x64, 0x65, 0x6d, 0x6e, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.CondemnedCount)
+	// string "SingleCopyCount"
+	o = append(o, 0xaf, 0x53, 0x69, 0x6e, 0x67, 0x6c, 0x65, 0x43, 0x6f, 0x70, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.SingleCopyCount)
 	// string "DegradedCount"
 	o = append(o, 0xad, 0x44, 0x65, 0x67, 0x72, 0x61, 0x64, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.DegradedCount)
 	// string "UnavailableCount"
 	o = append(o, 0xb0, 0x55, 0x6e, 0x61, 0x76, 0x61, 0x69, 0x6c, 0x61, 0x62, 0x6c, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.UnavailableCount)
+	// string "MissingReplicaCount"
+	o = append(o, 0xb3, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.MissingReplicaCount)
 	// string "SharedHostCount"
 	o = append(o, 0xaf, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64, 0x48, 0x6f, 0x73, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.SharedHostCount)
@@ -3473,6 +3479,12 @@ func (z *VolumeSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CondemnedCount")
 				return
 			}
+		case "SingleCopyCount":
+			z.SingleCopyCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SingleCopyCount")
+				return
+			}
 		case "DegradedCount":
 			z.DegradedCount, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -3483,6 +3495,12 @@ func (z *VolumeSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.UnavailableCount, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "UnavailableCount")
+				return
+			}
+		case "MissingReplicaCount":
+			z.MissingReplicaCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MissingReplicaCount")
 				return
 			}
 		case "SharedHostCount":
@@ -3547,6 +3565,6 @@ func (z *VolumeSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VolumeSummary) Msgsize() (s int) {
-	s = 1 + 10 + msgp.IntSize + 12 + msgp.IntSize + 15 + msgp.IntSize + 14 + msgp.IntSize + 17 + msgp.IntSize + 16 + msgp.IntSize + 16 + msgp.IntSize + 13 + msgp.IntSize + 14 + msgp.IntSize + 10 + msgp.IntSize + 17 + msgp.IntSize + 17 + msgp.IntSize + 19 + msgp.IntSize
+	s = 1 + 10 + msgp.IntSize + 12 + msgp.IntSize + 15 + msgp.IntSize + 16 + msgp.IntSize + 14 + msgp.IntSize + 17 + msgp.IntSize + 20 + msgp.IntSize + 16 + msgp.IntSize + 16 + msgp.IntSize + 13 + msgp.IntSize + 14 + msgp.IntSize + 10 + msgp.IntSize + 17 + msgp.IntSize + 17 + msgp.IntSize + 19 + msgp.IntSize
 	return
 }

@@ -16,6 +16,7 @@ const (
 	noMove moveReason = iota
 	moveForRebalance
 	moveForSharedZone
+	moveForMissingReplica
 	moveForDrain
 	moveForSharedHost
 	moveForIncompleteReplica
@@ -25,7 +26,7 @@ const (
 )
 
 func (r moveReason) String() string {
-	return [...]string{"", "rebalance", "shared zone", "drain", "shared host", "replica incomplete", "replica unrepairable", "disk failed", "server down"}[r]
+	return [...]string{"", "rebalance", "shared zone", "missing replica", "drain", "shared host", "replica incomplete", "replica unrepairable", "disk failed", "server down"}[r]
 }
 
 // isRepair reports whether only a move gives the volume another copy on a host of its own. It then gets space before clients do.
@@ -36,7 +37,8 @@ func (r moveReason) restoresCopy() bool { return r >= moveForSharedHost }
 
 // pendingMove is a volume whose replica on previous is due to be moved.
 type pendingMove struct {
-	volume   *clustermap.Volume
+	volume *clustermap.Volume
+	// previous is nil for moveForMissingReplica, which adds a replica.
 	previous *serverState
 	// kept lists the servers of the other replicas.
 	kept   serverList
@@ -58,6 +60,9 @@ func (m pendingMove) acceptsTarget(server *serverState) bool {
 	}
 	if m.reason == moveForIncompleteReplica && !m.previous.Draining && !m.keepsFailureDomains(server) {
 		return false
+	}
+	if m.reason == moveForMissingReplica {
+		return server.status.FreeBytes >= minDeficitVolumeCount*m.volume.CapacityBytes
 	}
 	return m.reason != moveForIncompleteReplica && m.reason != moveForSharedZone || server.hasSpareSpace()
 }
@@ -133,7 +138,13 @@ func (p repairPolicy) findReason(volume *clustermap.Volume, replicas serverList,
 // That is the most urgent move with a possible target, since a replica on a lost host must not block the repair of another.
 func (p repairPolicy) findMove(volume *clustermap.Volume, zones []string) pendingMove {
 	replicas := p.view.getReplicas(volume)
+	if p.findRemoval(volume, replicas) != nil {
+		return pendingMove{}
+	}
 	var moves []pendingMove
+	if addition := p.findAddition(volume, replicas); addition.reason != noMove {
+		moves = append(moves, addition)
+	}
 	for _, server := range replicas {
 		if reason := p.findReason(volume, replicas, server); reason != noMove {
 			moves = append(moves, newMove(volume, replicas, server, reason))
@@ -183,8 +194,8 @@ func (p repairPolicy) listPendingMoves(volumes iter.Seq[*clustermap.Volume]) (mo
 	return moves
 }
 
-// planUnmergedVolumes releases the former servers that are no longer needed (R27), marks the volumes that are lost (R2), and condemns those
-// that no copy can complete. Collection then moves their intact objects, and removes them if none is damaged (R19).
+// planUnmergedVolumes releases the former servers that are no longer needed (R27), marks the volumes that are lost (R2), removes replicas (R39),
+// and condemns the volumes that no copy can complete. Collection then moves their intact objects, and removes them if none is damaged (R19).
 func (p repairPolicy) planUnmergedVolumes(current *clustermap.Map, volumes []*clustermap.Volume, drawRandom func() uint64) (transitions []transition) {
 	handovers := p.view.listHandovers(current)
 	for _, volume := range volumes {
@@ -215,6 +226,9 @@ func (p repairPolicy) planUnmergedVolume(volume *clustermap.Volume, handovers se
 	}
 	if released := p.view.listReleasableServers(volume, replicas); len(released) > 0 {
 		return func(draft *clustermap.Draft) { draft.ReleaseFormerServers(*volume, released) }
+	}
+	if removed := p.findRemoval(volume, replicas); removed != nil {
+		return func(draft *clustermap.Draft) { draft.RemoveReplica(*volume, removed.Name) }
 	}
 	if volume.State == clustermap.VolumeSealed && p.isStalled(volume, replicas) {
 		return func(draft *clustermap.Draft) { draft.CondemnVolume(volume.ID) }

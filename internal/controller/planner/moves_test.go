@@ -18,6 +18,7 @@ func planMoves(view storageView, downNames []string, replicaNames ...[]string) [
 	current := &clustermap.Map{}
 	for index, names := range replicaNames {
 		volume := clustermap.Volume{ID: clustermap.VolumeID(index + 1), State: clustermap.VolumeSealed, Replicas: clustermaptest.NewReplicas(names...)}
+		volume.Class = volume.Class.WithCopyCount(len(names))
 		current.Volumes = current.Volumes.PutVolume(volume)
 	}
 	return repairPolicy{view: view}.listPendingMoves(current.Volumes.IterateVolumes())

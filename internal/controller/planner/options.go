@@ -1,10 +1,6 @@
 package planner
 
-import (
-	"time"
-
-	"tenure/internal/cluster/clustermap"
-)
+import "time"
 
 const (
 	// storagePollInterval is the interval between status calls to a storage server. It grows with their number.
@@ -17,8 +13,6 @@ const (
 type Options struct {
 	// VolumeCapacityBytes is the capacity of new volumes, unless a disk is small. It grows with the data up to MaxVolumeCapacityBytes, unless that is 0.
 	VolumeCapacityBytes, MaxVolumeCapacityBytes int64
-	// ReplicaCount is the number of replicas of a new volume, if that many hosts take writes. It is at most clustermap.MaxReplicaCount.
-	ReplicaCount int
 	// StorageTimeout limits a call to a storage server. Two timeouts in sequence mark it as down.
 	StorageTimeout time.Duration
 	// RepairDelay is how long a storage server must be down before its volumes are copied to others.
@@ -27,5 +21,5 @@ type Options struct {
 
 // GetDefaultOptions returns the default Options.
 func GetDefaultOptions() Options {
-	return Options{VolumeCapacityBytes: 1 << 30, ReplicaCount: clustermap.MinReplicaCount, StorageTimeout: time.Second, RepairDelay: time.Minute}
+	return Options{VolumeCapacityBytes: 1 << 30, StorageTimeout: time.Second, RepairDelay: time.Minute}
 }

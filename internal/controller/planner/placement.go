@@ -57,12 +57,12 @@ func (s *Planner) planVolumes(current *clustermap.Map, view storageView) (transi
 	sizer := newVolumeSizer(s.options, &s.volumes, writable)
 	isClosing := func(server *serverState) bool { return closing[server.Name] }
 	var open []clustermap.Volume
-	partnerCounts, zones := getPartnerCounts(current), newZonePolicy(policy, current.ClusterTime)
+	partnerCounts, standbys := getPartnerCounts(current), newStandbyPolicy(policy, current.ClusterTime)
 	for volume := range current.Volumes.IterateVolumes(clustermap.VolumeOpen) {
 		switch {
 		case refusing[volume.ID] || partnerCounts[volume.Class] == 0 || view.getReplicas(volume).matchesAny(isClosing) || view.getReplicas(volume).sharesHost():
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
-		case canReplace && sizer.isOversized(volume) || zones.isSealDue(volume):
+		case canReplace && sizer.isOversized(volume) || standbys.isSealDue(volume):
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
 		default:
 			open = append(open, *volume)
@@ -72,7 +72,7 @@ func (s *Planner) planVolumes(current *clustermap.Map, view storageView) (transi
 		return transitions
 	}
 	for class := range clustermap.ClassCount {
-		for _, replicas := range chooseReplicaSets(view, writable, open, class, partnerCounts[class], s.options.ReplicaCount, s.runtime.Random) {
+		for _, replicas := range chooseReplicaSets(view, writable, open, class, partnerCounts[class], s.runtime.Random) {
 			capacityBytes := sizer.computeCapacity(class, replicas)
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.AddVolume(class, replicas.listNames(), capacityBytes) })
 		}
@@ -146,20 +146,24 @@ func spansTwoHosts(servers []*serverState) bool {
 }
 
 // chooseReplicaSets returns the servers of the new volumes of class that give every writable server partners on partnerCount hosts, or on as many
-// as there are. No host is then in every volume, if two others have servers. A volume has replicaCount replicas, or one on each host that it may use.
+// as there are. No host is then in every volume, if two others have servers. A volume has the replicas of class, or one on each host that it may use.
 func chooseReplicaSets(
-	view storageView, writable []*serverState, open []clustermap.Volume, class clustermap.VolumeClass, partnerCount, replicaCount int, drawRandom func() uint64,
+	view storageView, writable []*serverState, open []clustermap.Volume, class clustermap.VolumeClass, partnerCount int, drawRandom func() uint64,
 ) (added []serverList) {
 	partnerHosts := make(map[*serverState][]string, len(view.servers))
 	// commonHosts lists the hosts that have a replica of every volume so far.
 	var commonHosts []string
+	replicaCount, isFirstVolume := class.GetCopyCount(), true
 	recordVolume := func(replicas serverList) {
-		if len(partnerHosts) == 0 {
+		if isFirstVolume {
 			for _, server := range replicas {
 				commonHosts = append(commonHosts, server.Host)
 			}
 		}
-		commonHosts = slices.DeleteFunc(commonHosts, func(host string) bool { return !replicas.hasHost(host) })
+		commonHosts, isFirstVolume = slices.DeleteFunc(commonHosts, func(host string) bool { return !replicas.hasHost(host) }), false
+		if len(replicas) < replicaCount && slices.ContainsFunc(writable, func(server *serverState) bool { return !replicas.hasHost(server.Host) }) {
+			return // Gateways use this standby only while a host has failed.
+		}
 		for _, server := range replicas {
 			for _, partner := range replicas.omitServer(server) {
 				partnerHosts[server] = append(partnerHosts[server], partner.Host)

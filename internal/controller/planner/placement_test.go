@@ -25,7 +25,7 @@ func newStorageView(serverCount, hostCount, zoneCount int) storageView {
 }
 
 func allocateVolumes(view storageView, open []clustermap.Volume, random *rand.Rand) []clustermap.Volume {
-	for _, replicas := range chooseReplicaSets(view, view.usable, open, clustermap.ClassStable, stablePartnerCount, clustermap.MinReplicaCount, random.Uint64) {
+	for _, replicas := range chooseReplicaSets(view, view.usable, open, clustermap.ClassStable, stablePartnerCount, random.Uint64) {
 		open = append(open, clustermap.Volume{Replicas: clustermap.AssignReplicas(replicas.listEntries())})
 	}
 	return open
@@ -92,5 +92,5 @@ func TestNoHostIsInEveryOpenVolume(t *testing.T) {
 func TestUnusedClassGetsNoVolumeOnAServerWithLittleSpace(t *testing.T) {
 	view := newStorageView(3, 3, 1)
 	view.servers[0].status.FreeBytes = 1
-	require.Empty(t, chooseReplicaSets(view, view.usable, nil, clustermap.ClassStable, 0, clustermap.MinReplicaCount, rand.Uint64))
+	require.Empty(t, chooseReplicaSets(view, view.usable, nil, clustermap.ClassStable, 0, rand.Uint64))
 }

@@ -29,7 +29,7 @@ const maxPollWait = 20 * time.Second
 
 var errPartialCopy = errors.New("the copy is partial, and the replaced server has not failed")
 
-// copyJob moves one replica of volume from the server previous to the server target (R18).
+// copyJob moves one replica of volume from the server previous to the server target (R18). Without previous, it adds a replica.
 type copyJob struct {
 	volume     clustermap.Volume
 	mapVersion clustermap.Version
@@ -111,6 +111,8 @@ func (r *repairer) publishCopy(draft *clustermap.Draft, job *copyJob) {
 	replaceReplica := draft.ReplaceReplica
 	if job.progress.Partial {
 		replaceReplica = draft.ReplaceUnreadReplica
+	} else if job.reason == moveForMissingReplica {
+		replaceReplica = func(copied clustermap.Volume, _, next string) bool { return draft.AddReplica(copied, next) }
 	}
 	if replaceReplica(job.volume, job.previous, job.target.Name) {
 		r.moveCount.Add(1)
@@ -214,8 +216,10 @@ func (r *repairer) startRebalance(ctx context.Context, index *volumeIndex, view 
 }
 
 func (r *repairer) startCopy(ctx context.Context, current *clustermap.Map, move pendingMove, source, target *serverState) {
-	job := &copyJob{volume: *move.volume, mapVersion: current.Version, previous: move.previous.Name, source: source.Name, target: target.StorageServer, reason: move.reason}
-	r.jobs[move.volume.ID] = job
+	job := &copyJob{volume: *move.volume, mapVersion: current.Version, source: source.Name, target: target.StorageServer, reason: move.reason}
+	if r.jobs[move.volume.ID] = job; move.previous != nil {
+		job.previous = move.previous.Name
+	}
 	r.endpoint.Runtime.Go(func() {
 		defer r.jobEnded.Notify()
 		if err := r.runCopy(ctx, job); err != nil {

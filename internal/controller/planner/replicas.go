@@ -75,6 +75,17 @@ func (l serverList) sharesZoneWith(server *serverState) bool {
 	return l.matchesAny(func(other *serverState) bool { return other != server && other.Zone == server.Zone })
 }
 
+// countZones returns the number of zones that have a server, up to clustermap.MaxReplicaCount.
+func (l serverList) countZones() int {
+	zones := make([]string, 0, clustermap.MaxReplicaCount)
+	for _, server := range l {
+		if len(zones) < clustermap.MaxReplicaCount && !slices.Contains(zones, server.Zone) {
+			zones = append(zones, server.Zone)
+		}
+	}
+	return len(zones)
+}
+
 // sharesZone reports whether two of the servers are in one zone.
 func (l serverList) sharesZone() bool { return l.matchesAny(l.sharesZoneWith) }
 

@@ -15,9 +15,9 @@ type storageReport struct {
 	summary controllerrpc.VolumeSummary
 	// serverRiskCounts and hostRiskCounts count the volumes that have no complete, reachable copy outside a server, and outside a host.
 	serverRiskCounts, hostRiskCounts map[string]int
-	// spansZones is set if the servers are in several zones. zones is the result of listZonesWithSpace.
-	spansZones bool
-	zones      []string
+	// zoneCount is the number of the servers' zones. zones is the result of listZonesWithSpace.
+	zoneCount int
+	zones     []string
 }
 
 // addReplicas counts the copies of volume.
@@ -42,7 +42,10 @@ func (r *storageReport) addReplicas(volume *clustermap.Volume, replicas serverLi
 	r.summary.DelayedCopyCount += countIf(replicas.matchesAny(func(server *serverState) bool { return r.byName[server.Name].RepairStartsIn > 0 }))
 	r.summary.DamagedCount += countIf(replicas.haveLostRecords(volume.ID))
 	isOpenWithRecords := volume.State == clustermap.VolumeOpen && replicas[0].reportsRecords(volume.ID)
-	r.summary.SharedZoneCount += countIf(r.spansZones && replicas.sharesZone() && (volume.State == clustermap.VolumeSealed || isOpenWithRecords))
+	hasRecords := volume.State == clustermap.VolumeSealed || isOpenWithRecords
+	r.summary.MissingReplicaCount += countIf(hasRecords && volume.LacksReplica())
+	r.summary.SingleCopyCount += countIf(copyCount == 1)
+	r.summary.SharedZoneCount += countIf(hasRecords && replicas.countZones() < min(len(replicas), r.zoneCount))
 	r.summary.PendingCopyCount += countIf(isOpenWithRecords && canSpanZones(replicas, r.zones))
 }
 
@@ -85,8 +88,8 @@ func describeStorage(current *clustermap.Map, policy repairPolicy) ([]controller
 	view := policy.view
 	report := &storageReport{
 		view: view, byName: make(map[string]*controllerrpc.StorageStatus, len(view.servers)), serverRiskCounts: map[string]int{}, hostRiskCounts: map[string]int{},
-		spansZones: slices.ContainsFunc(view.servers, func(server *serverState) bool { return server.Zone != view.servers[0].Zone }),
-		zones:      view.listZonesWithSpace(),
+		zoneCount: serverList(view.servers).countZones(),
+		zones:     view.listZonesWithSpace(),
 	}
 	servers := make([]controllerrpc.StorageStatus, len(view.servers))
 	for index, state := range view.servers {

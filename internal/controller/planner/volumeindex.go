@@ -15,7 +15,7 @@ type volumeIndex struct {
 	current *clustermap.Map
 	// byServer has the volumes that refer to each server.
 	byServer map[string]volumeSet
-	// irregular has the volumes that are unmerged, or have two replicas on one host.
+	// irregular has the volumes that are unmerged, have two replicas on one host, or have another number of replicas than their class.
 	irregular volumeSet
 	// sharingZone has the volumes with two replicas in one zone, by the list of their zones.
 	sharingZone map[string]volumeSet
@@ -62,7 +62,7 @@ func (x *volumeIndex) setIndexed(source *clustermap.Map, volume *clustermap.Volu
 	for _, name := range append(volume.ListServers(), volume.FormerServers...) {
 		setGroupMember(x.byServer, name, volume.ID, isIndexed)
 	}
-	if delete(x.irregular, volume.ID); isIndexed && (volume.IsUnmerged() || countDistinct(hosts) < len(hosts)) {
+	if delete(x.irregular, volume.ID); isIndexed && (volume.IsUnmerged() || countDistinct(hosts) != volume.Class.GetCopyCount() || volume.HasExtraReplica()) {
 		x.irregular[volume.ID] = true
 	}
 	if slices.Sort(zones); countDistinct(zones) < len(zones) {

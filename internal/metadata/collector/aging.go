@@ -28,7 +28,12 @@ func selectAgingVolumes(current *clustermap.Map, counts *volumeCounts, activity 
 			aging = append(aging, volume.ID)
 		}
 	}
-	return aging[:min(len(aging), max(current.Volumes.CountVolumes(clustermap.VolumeOpen)/maxSealedDivisor, 1))]
+	return limitSeals(current, aging)
+}
+
+// limitSeals returns as many of the open volumes ids as one round may seal.
+func limitSeals(current *clustermap.Map, ids []clustermap.VolumeID) []clustermap.VolumeID {
+	return ids[:min(len(ids), max(current.Volumes.CountVolumes(clustermap.VolumeOpen)/maxSealedDivisor, 1))]
 }
 
 // deferExpiring removes the candidates that a cutoff will free next. Refreshes empty them in

@@ -94,6 +94,11 @@ func (p *bucketPlanner) getUsage() *Usage {
 			if share := report.findBucket(bucket.ID); share != nil {
 				sum.ObjectCount, sum.ObjectBytes = sum.ObjectCount+share.ObjectCount, sum.ObjectBytes+share.ObjectBytes
 				sum.UploadBytes, oldestWrite = sum.UploadBytes+share.UploadBytes, min(oldestWrite, share.OldestWrite)
+				if share.CopyCount == bucket.Limits.GetCopyCount() {
+					sum.UnconvertedBytes += share.UnconvertedBytes
+				} else {
+					sum.UnconvertedBytes += share.ObjectBytes + share.UploadBytes
+				}
 			}
 		}
 		sum.RetentionAge = time.Duration(max(current.ClusterTime-oldestWrite, 0)) * time.Millisecond

@@ -6,7 +6,7 @@
 // volume from the map once R19 allows it. Storage servers then delete it.
 //
 // On every server, the reporter sends the counts of its shards to both planners, the relocator
-// moves live pieces out of condemned volumes and deletes the lost objects of caches, the entry remover aborts old uploads,
+// moves live pieces out of condemned volumes and out of those with another copy count, and deletes the lost objects of caches, the entry remover aborts old uploads,
 // the upload evictor aborts those that a cache's size displaces, and the
 // refresher marks the objects of a cache that are read, and copies them forward before their eviction.
 // Each of the last four starts its tasks through a pacer.
@@ -101,6 +101,8 @@ type Owner interface {
 
 	ScanCondemned(id clustermap.ShardID, condemned []clustermap.VolumeID, pause metadata.PauseFunc, visit metadata.VisitFunc) (metadata.Evacuation, error)
 	FinishEvacuation(done metadata.Evacuation)
+	ScanMisplaced(id clustermap.ShardID, mixed []clustermap.VolumeID, pause metadata.PauseFunc, visit metadata.VisitFunc) (metadata.Evacuation, error)
+	FinishConversion(done metadata.Evacuation)
 	ScanUploads(id clustermap.ShardID, isSelected func(clustermap.BucketID) bool, pause metadata.PauseFunc, visit metadata.VisitFunc) error
 	ScanUploadActivity(
 		id clustermap.ShardID, isSelected func(clustermap.BucketID) bool, pause metadata.PauseFunc, visit func(*metadatarpc.Entry, metadata.UploadActivity) error,
@@ -180,8 +182,10 @@ type environment struct {
 	// copyMemory holds copyMemoryBytes.
 	copyMemory *sched.Semaphore
 	// isUrgent is set while the volume planner asks relocation not to yield to clients.
-	isUrgent   atomic.Bool
-	failureLog logging.Limiter
+	isUrgent atomic.Bool
+	// mixedVolumes is that of the latest usageReply, or nil.
+	mixedVolumes atomic.Pointer[[]clustermap.VolumeID]
+	failureLog   logging.Limiter
 	// deferralEnd is the Runtime.Now until which the owner may defer quota refusals, or 0. Only the sizeReporter changes it.
 	deferralEnd atomic.Int64
 }
@@ -210,11 +214,14 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Col
 	remover, refreshes := newEntryRemover(shared, scans), newRefresher(shared)
 	uploads := newUploadEvictor(shared, remover)
 	reports := &reporter{environment: shared, uploads: uploads, isCleared: remover.isCleared, getRefreshedBefore: refreshes.getRefreshedBefore}
+	reports.unconverted = map[clustermap.ShardID]unconvertedCount{}
 	scans.startCounts(startSizeReporter(shared))
 	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), scans.recountShards)
 	wakeBucketReporter := sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), reports.reportBuckets)
 	wakeReporter := sched.RunPeriodically(ctx, runtime, options.Interval, reports.reportVolumes)
-	wakeRelocator := sched.RunPeriodically(ctx, runtime, options.Interval, newRelocator(shared, scans, wakeReporter).evacuateVolumes)
+	evacuator := newRelocator(shared, scans, wakeReporter)
+	wakeRelocator := sched.RunPeriodically(ctx, runtime, options.Interval, evacuator.evacuateVolumes)
+	sched.RunPeriodically(ctx, runtime, options.Interval, evacuator.newConverter().convertVolumes)
 	notifyOnChange(dependencies.Watcher, getControllerID, wakeReporter)
 	notifyOnChange(dependencies.Watcher, getLastCondemnation, wakeReporter, wakeRelocator)
 	sched.RunPeriodically(ctx, runtime, options.Interval, func() {

@@ -1,16 +1,19 @@
 package collector
 
 import (
+	"math"
 	"slices"
 
 	"tenure/internal/cluster/clustermap"
 )
 
-// volumeCounts is the sum of usage reports that together cover every shard. It only steers: see confirmationTable.
+// volumeCounts is the sum of usage reports that together cover every shard. No removal of a volume depends on it: see confirmationTable.
 type volumeCounts struct {
 	volumes map[clustermap.VolumeID]volumeUsage
 	// countedAt is the lowest of any report.
 	countedAt clustermap.ClusterTime
+	// mapVersion is the lowest of any reported shard.
+	mapVersion clustermap.Version
 	// isExact is clear if a shard that has moved is counted in the reports of two owners.
 	isExact bool
 }
@@ -42,7 +45,7 @@ func (l latestReports) sumCounts(shardCount int) *volumeCounts {
 	if len(l) != shardCount || slices.Contains(l, nil) {
 		return nil
 	}
-	sum, isAdded, countedShardCount := &volumeCounts{countedAt: clustermap.EndOfTime}, map[*usageReport]bool{}, 0
+	sum, isAdded, countedShardCount := &volumeCounts{countedAt: clustermap.EndOfTime, mapVersion: math.MaxUint64}, map[*usageReport]bool{}, 0
 	var volumes []volumeUsage
 	for _, report := range l {
 		if isAdded[report] {
@@ -50,6 +53,9 @@ func (l latestReports) sumCounts(shardCount int) *volumeCounts {
 		}
 		isAdded[report], sum.countedAt, countedShardCount = true, min(sum.countedAt, report.CountedAt), countedShardCount+len(report.Shards)
 		volumes = addUsages(volumes, report.Volumes)
+		for _, shard := range report.Shards {
+			sum.mapVersion = min(sum.mapVersion, shard.MapVersion)
+		}
 	}
 	sum.volumes = make(map[clustermap.VolumeID]volumeUsage, len(volumes))
 	for _, volume := range volumes {

@@ -64,6 +64,8 @@ type usageReply struct {
 	LacksBase bool
 	// IsUrgent is set while space is so short that relocation must not yield to clients.
 	IsUrgent bool
+	// MixedVolumes lists, in ascending order, the volumes out of which the misplaced pointers are to be relocated.
+	MixedVolumes []clustermap.VolumeID
 	// PlannedAt is the time of the counts from which volumes were last selected for collection.
 	PlannedAt clustermap.ClusterTime
 }
@@ -84,6 +86,10 @@ type volumeUsage struct {
 	ScanEntryCount int64
 	// Lifetime is the longest age at which one of those groups is cut off now, or 0 if none is.
 	Lifetime clustermap.ClusterTime
+	// MisplacedBytes is the part of LiveBytes whose buckets have another copy count than the volume's class.
+	MisplacedBytes int64
+	// NeedsThreeCopies is set if a bucket with three copies has a row, whatever its count. Unlike the other fields, it is part of a proof (R39).
+	NeedsThreeCopies bool
 }
 
 // bucketReport is the sum of the slots of one metadata server's shards.
@@ -120,6 +126,9 @@ type bucketShare struct {
 	RefreshedBefore clustermap.ClusterTime
 	// UploadSlots has the unfinished uploads of a cache, by the time of their last write.
 	UploadSlots usage.Histogram
+	// UnconvertedBytes is that of BucketUsage, if the bucket has CopyCount copies.
+	UnconvertedBytes int64
+	CopyCount        int
 }
 
 // hitMark records that the version of Key that was written or refreshed at WrittenAt has been read.
@@ -167,6 +176,8 @@ type BucketUsage struct {
 	ObjectBytes int64
 	// UploadBytes is the size of the parts of unfinished uploads.
 	UploadBytes int64
+	// UnconvertedBytes is about how much of the objects and parts has another number of copies than Limits asks for.
+	UnconvertedBytes int64
 	// RetentionAge is the age of the oldest object that a rule or limit will remove, or 0.
 	RetentionAge time.Duration
 	// EvictedCount and EvictedBytes are those of clustermap.Retention.

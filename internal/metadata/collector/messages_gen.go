@@ -17,9 +17,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *BucketUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 10
 	// string "ID"
-	o = append(o, 0x89, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8a, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	// string "Name"
 	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
@@ -40,6 +40,9 @@ func (z *BucketUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "UploadBytes"
 	o = append(o, 0xab, 0x55, 0x70, 0x6c, 0x6f, 0x61, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.UploadBytes)
+	// string "UnconvertedBytes"
+	o = append(o, 0xb0, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x76, 0x65, 0x72, 0x74, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.UnconvertedBytes)
 	// string "RetentionAge"
 	o = append(o, 0xac, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e, 0x41, 0x67, 0x65)
 	o = msgp.AppendDuration(o, z.RetentionAge)
@@ -110,6 +113,12 @@ func (z *BucketUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "UploadBytes")
 				return
 			}
+		case "UnconvertedBytes":
+			z.UnconvertedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnconvertedBytes")
+				return
+			}
 		case "RetentionAge":
 			z.RetentionAge, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
@@ -142,7 +151,7 @@ func (z *BucketUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BucketUsage) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + z.Limits.Msgsize() + 12 + msgp.Int64Size + 12 + msgp.Int64Size + 12 + msgp.Int64Size + 13 + msgp.DurationSize + 13 + msgp.Int64Size + 13 + msgp.Int64Size
+	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + z.Limits.Msgsize() + 12 + msgp.Int64Size + 12 + msgp.Int64Size + 12 + msgp.Int64Size + 17 + msgp.Int64Size + 13 + msgp.DurationSize + 13 + msgp.Int64Size + 13 + msgp.Int64Size
 	return
 }
 
@@ -619,8 +628,8 @@ func (z *bucketReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *bucketShare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	o = msgp.AppendInt64(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ObjectBytes)
@@ -637,6 +646,8 @@ func (z *bucketShare) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "UploadSlots")
 		return
 	}
+	o = msgp.AppendInt64(o, z.UnconvertedBytes)
+	o = msgp.AppendInt(o, z.CopyCount)
 	return
 }
 
@@ -725,6 +736,22 @@ func (z *bucketShare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnconvertedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnconvertedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CopyCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -739,7 +766,7 @@ func (z *bucketShare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *bucketShare) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Slots.Msgsize() + msgp.Int64Size + z.UploadSlots.Msgsize()
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Slots.Msgsize() + msgp.Int64Size + z.UploadSlots.Msgsize() + msgp.Int64Size + msgp.IntSize
 	return
 }
 
@@ -1459,15 +1486,21 @@ func (z *uploadReport) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z usageReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *usageReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "LacksBase"
-	o = append(o, 0x83, 0xa9, 0x4c, 0x61, 0x63, 0x6b, 0x73, 0x42, 0x61, 0x73, 0x65)
+	o = append(o, 0x84, 0xa9, 0x4c, 0x61, 0x63, 0x6b, 0x73, 0x42, 0x61, 0x73, 0x65)
 	o = msgp.AppendBool(o, z.LacksBase)
 	// string "IsUrgent"
 	o = append(o, 0xa8, 0x49, 0x73, 0x55, 0x72, 0x67, 0x65, 0x6e, 0x74)
 	o = msgp.AppendBool(o, z.IsUrgent)
+	// string "MixedVolumes"
+	o = append(o, 0xac, 0x4d, 0x69, 0x78, 0x65, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MixedVolumes)))
+	for za0001 := range z.MixedVolumes {
+		o = msgp.AppendUint32(o, uint32(z.MixedVolumes[za0001]))
+	}
 	// string "PlannedAt"
 	o = append(o, 0xa9, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64, 0x41, 0x74)
 	o = msgp.AppendInt64(o, int64(z.PlannedAt))
@@ -1504,15 +1537,42 @@ func (z *usageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsUrgent")
 				return
 			}
+		case "MixedVolumes":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MixedVolumes")
+				return
+			}
+			if zb0002 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.MixedVolumes) >= int(zb0002) {
+				z.MixedVolumes = (z.MixedVolumes)[:zb0002]
+			} else {
+				z.MixedVolumes = make([]clustermap.VolumeID, zb0002)
+			}
+			for za0001 := range z.MixedVolumes {
+				{
+					var zb0003 uint32
+					zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "MixedVolumes", za0001)
+						return
+					}
+					z.MixedVolumes[za0001] = clustermap.VolumeID(zb0003)
+				}
+			}
 		case "PlannedAt":
 			{
-				var zb0002 int64
-				zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0004 int64
+				zb0004, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "PlannedAt")
 					return
 				}
-				z.PlannedAt = clustermap.ClusterTime(zb0002)
+				z.PlannedAt = clustermap.ClusterTime(zb0004)
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -1527,8 +1587,8 @@ func (z *usageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z usageReply) Msgsize() (s int) {
-	s = 1 + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 10 + msgp.Int64Size
+func (z *usageReply) Msgsize() (s int) {
+	s = 1 + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 13 + msgp.ArrayHeaderSize + (len(z.MixedVolumes) * (msgp.Uint32Size)) + 10 + msgp.Int64Size
 	return
 }
 
@@ -1804,12 +1864,14 @@ func (z *usageReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *volumeUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	o = msgp.AppendInt64(o, z.LiveBytes)
 	o = msgp.AppendInt64(o, z.ScanEntryCount)
 	o = msgp.AppendInt64(o, int64(z.Lifetime))
+	o = msgp.AppendInt64(o, z.MisplacedBytes)
+	o = msgp.AppendBool(o, z.NeedsThreeCopies)
 	return
 }
 
@@ -1862,6 +1924,22 @@ func (z *volumeUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MisplacedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MisplacedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NeedsThreeCopies, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsThreeCopies")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1876,6 +1954,6 @@ func (z *volumeUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *volumeUsage) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }

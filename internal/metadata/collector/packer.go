@@ -117,7 +117,7 @@ func (p *piecePacker) writeBody(class clustermap.VolumeClass, body []byte) (obje
 	if len(body) == 0 {
 		return object.Piece{}, nil
 	}
-	written, err := p.Data.Write(bytes.NewReader(body), int64(len(body)), class)
+	written, err := p.data.Write(bytes.NewReader(body), int64(len(body)), class)
 	if err != nil {
 		return object.Piece{}, err
 	}

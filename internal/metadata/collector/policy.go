@@ -21,6 +21,8 @@ const (
 	smallVolumeDivisor      = 8
 	minSmallVolumeCount     = 16
 	smallVolumeShareDivisor = 20
+	// conversionSpaceDivisor is the ratio of the free space to the misplaced bytes that one scan relocates, in up to three copies.
+	conversionSpaceDivisor = 8
 	// maxScannedEntriesPerMerge keeps the restarts of a large cluster, each of which seals volumes early, from causing scans of its whole index.
 	maxScannedEntriesPerMerge = 1_000_000
 )
@@ -28,7 +30,7 @@ const (
 // storageSpace is the sum over the storage servers that answered.
 type storageSpace struct {
 	usedBytes, freeBytes int64
-	// relocatableBytes is how much relocation can write, in two copies on different hosts. It includes the headroom.
+	// relocatableBytes is how much relocation can write, with its copies on different hosts. It includes the headroom.
 	relocatableBytes int64
 	// exclusiveBytes is the part of relocatableBytes that neither clients nor repair can take.
 	exclusiveBytes int64
@@ -60,6 +62,7 @@ type volumeActivity struct {
 // plan is the change that one round of the planner makes to the map.
 type plan struct {
 	sealed, condemned []clustermap.VolumeID
+	conversion        conversionPlan
 	// The totals over all volumes.
 	storedBytes, liveBytes int64
 }
@@ -92,6 +95,12 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 	var candidates, small []candidate
 	var backlogBytes, repairBytes int64
 	budget := degradedBudget{space: space, isSpaceShort: space.isShort(current), hostBytes: space.hostBytes}
+	var conversionLimit int64
+	if !space.isShort(current) {
+		conversionLimit = space.freeBytes / conversionSpaceDivisor
+	}
+	result.conversion = planConversion(current, counts, conversionLimit)
+	var blocked []candidate
 	for volume := range current.Volumes.IterateVolumes() {
 		observed := activity[volume.ID]
 		usage := candidate{volume, observed.storedBytes, counts.volumes[volume.ID].LiveBytes}
@@ -108,6 +117,8 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 		case !observed.isMeasured && (volume.State == clustermap.VolumeOpen || usage.liveBytes > 0):
 			// A sealed volume without live bytes needs no size, which its servers may never report again.
 		case counts.countedAt < observed.lastActive.Add(options.GracePeriod):
+		case result.conversion.isBlocked[volume.ID]:
+			blocked = append(blocked, usage)
 		case usage.hasEnoughGarbage(observed.peakLiveBytes, space.isShort(current), options):
 			candidates = append(candidates, usage)
 		case volume.State == clustermap.VolumeSealed && usage.storedBytes < volume.CapacityBytes/smallVolumeDivisor:
@@ -120,6 +131,7 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 	if len(small) > max(minSmallVolumeCount, current.Volumes.CountVolumes()/smallVolumeShareDivisor) && isMergeWorthItsScan(small, counts) {
 		candidates = append(candidates, small...)
 	}
+	candidates = append(candidates, blocked...)
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.getLiveRatio(), right.getLiveRatio()) })
 	backlogLimit := max(options.RelocationBacklogBytes*int64(len(current.Members)), result.storedBytes/minBacklogDivisor)
 	// A volume is freed only after its last piece has moved, so the backlog must fit, or no space would ever be freed again.
@@ -142,6 +154,7 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 		}
 	}
 	result.sealed = append(result.sealed, selectAgingVolumes(current, counts, activity)...)
+	result.sealed = append(result.sealed, limitSeals(current, result.conversion.open)...)
 	return result
 }
 
@@ -155,8 +168,11 @@ func isMergeWorthItsScan(small []candidate, counts *volumeCounts) bool {
 // applyPlan changes draft, which may be newer than the map of the plan.
 func (p *plan) applyPlan(draft *clustermap.Draft) {
 	for _, id := range p.sealed {
-		draft.SealVolume(id)
+		if !isLastOfThreeReplicas(&draft.Map, id) {
+			draft.SealVolume(id)
+		}
 	}
+	p.conversion.applyConversion(draft)
 	for _, id := range p.condemned {
 		draft.CondemnVolume(id)
 	}

@@ -29,43 +29,57 @@ const (
 	commitsPerGracePeriod = 4
 )
 
-// relocator moves one metadata server's live pieces out of condemned volumes.
+// relocator moves one metadata server's live pieces out of volumes.
 type relocator struct {
 	*environment
-	scanner *scanner
-	pacer   *pacer
+	// isConversion limits that to the misplaced pieces. Those free no space, so data is then RefreshData.
+	isConversion bool
+	data         DataStore
+	scanner      *scanner
+	pacer        *pacer
 	// wakeReporter is notified once a shard has stopped pointing into a condemned volume.
 	wakeReporter sched.Signal
-	// retryTimes has the earliest next scan for each volume whose evacuation has failed. Only evacuateVolumes uses it.
+	// retryTimes has the earliest next scan for each volume whose evacuation has failed. Only relocateFrom uses it.
 	retryTimes map[clustermap.VolumeID]time.Duration
 }
 
 func newRelocator(shared *environment, scans *scanner, wakeReporter sched.Signal) *relocator {
 	options := &shared.options
 	return &relocator{
-		environment: shared, scanner: scans, wakeReporter: wakeReporter, retryTimes: map[clustermap.VolumeID]time.Duration{},
+		environment: shared, data: shared.Data, scanner: scans, wakeReporter: wakeReporter, retryTimes: map[clustermap.VolumeID]time.Duration{},
 		pacer: newPacer(shared, options.RelocationPercent, options.RelocationPercent < 100),
 	}
 }
 
+// newConverter returns a relocator for convertVolumes that shares the rate of r. It has its own goroutine, so a long conversion delays no collection.
+func (r *relocator) newConverter() *relocator {
+	converter := *r
+	converter.isConversion, converter.data, converter.retryTimes = true, r.RefreshData, map[clustermap.VolumeID]time.Duration{}
+	return &converter
+}
+
 // evacuateVolumes scans every shard for the pointers into condemned volumes.
 func (r *relocator) evacuateVolumes() {
-	current, runtime := r.Watcher.GetMap(), r.Endpoint.Runtime
+	current := r.Watcher.GetMap()
 	if current == nil {
 		return
 	}
-	maps.DeleteFunc(r.retryTimes, func(_ clustermap.VolumeID, retryTime time.Duration) bool { return retryTime <= runtime.Now() })
 	var condemned []clustermap.VolumeID
 	for volume := range current.Volumes.IterateVolumes(clustermap.VolumeCondemned) {
-		if r.retryTimes[volume.ID] == 0 {
-			condemned = append(condemned, volume.ID)
-		}
+		condemned = append(condemned, volume.ID)
 	}
-	if len(condemned) == 0 {
+	r.relocateFrom(condemned)
+}
+
+// relocateFrom scans every shard for the pointers into the sorted list volumes, which it reuses.
+func (r *relocator) relocateFrom(volumes []clustermap.VolumeID) {
+	runtime := r.Endpoint.Runtime
+	maps.DeleteFunc(r.retryTimes, func(_ clustermap.VolumeID, retryTime time.Duration) bool { return retryTime <= runtime.Now() })
+	if volumes = slices.DeleteFunc(volumes, func(id clustermap.VolumeID) bool { return r.retryTimes[id] != 0 }); len(volumes) == 0 {
 		return
 	}
 	initialEntryCount := r.counters.scannedEntryCount.Load()
-	finished, failed := r.evacuateShards(condemned)
+	finished, failed := r.evacuateShards(volumes)
 	if len(finished) > 0 {
 		r.wakeReporter.Notify()
 	}
@@ -76,14 +90,14 @@ func (r *relocator) evacuateVolumes() {
 	}
 }
 
-// evacuateShards moves the live pieces out of the sorted volumes condemned, in one scan of each shard.
+// evacuateShards moves the live pieces out of the sorted list volumes, in one scan of each shard.
 // The results list a volume once for each shard that has finished it, or has failed to.
-func (r *relocator) evacuateShards(condemned []clustermap.VolumeID) (finished, failed []clustermap.VolumeID) {
+func (r *relocator) evacuateShards(volumes []clustermap.VolumeID) (finished, failed []clustermap.VolumeID) {
 	var mutex sync.Mutex
 	var evacuations []*shardEvacuation
 	packer := &piecePacker{relocator: r}
 	r.scanner.runOnShards("scanning a shard for relocation", func(id clustermap.ShardID) error {
-		evacuation, err := r.scanShard(id, condemned, packer)
+		evacuation, err := r.scanShard(id, volumes, packer)
 		mutex.Lock()
 		defer mutex.Unlock()
 		evacuations = append(evacuations, evacuation)
@@ -129,10 +143,14 @@ func (e *shardEvacuation) startMove(entry *metadatarpc.Entry, pieces []object.Pi
 	return err
 }
 
-// scanShard starts to move the shard's live pieces out of the sorted volumes condemned, and passes the small ones to packer.
-func (r *relocator) scanShard(id clustermap.ShardID, condemned []clustermap.VolumeID, packer *piecePacker) (*shardEvacuation, error) {
+// scanShard starts to move the shard's live pieces out of the sorted list volumes, and passes the small ones to packer.
+func (r *relocator) scanShard(id clustermap.ShardID, volumes []clustermap.VolumeID, packer *piecePacker) (*shardEvacuation, error) {
 	evacuation, current := &shardEvacuation{tasks: r.pacer.newGroup(), isUnfinished: map[clustermap.VolumeID]bool{}}, r.Watcher.GetMap()
-	scanned, err := r.Owner.ScanCondemned(id, condemned, r.scanner.pauseScan, func(entry *metadatarpc.Entry) (err error) {
+	scan := r.Owner.ScanCondemned
+	if r.isConversion {
+		scan = r.Owner.ScanMisplaced
+	}
+	scanned, err := scan(id, volumes, r.scanner.pauseScan, func(entry *metadatarpc.Entry) (err error) {
 		// Each commit logs the whole entry. So the pieces of a large one share a commit until their spacing covers its cost at the pacer's floor.
 		var batch []object.Piece
 		var batchSpacing time.Duration
@@ -142,7 +160,7 @@ func (r *relocator) scanShard(id clustermap.ShardID, condemned []clustermap.Volu
 			return evacuation.startMove(entry, pieces, spacing, func() []error { return r.relocatePieces(entry, pieces) })
 		}
 		for _, piece := range entry.Object.Pieces {
-			if _, isCondemned := slices.BinarySearch(condemned, piece.Volume); !isCondemned {
+			if _, isListed := slices.BinarySearch(volumes, piece.Volume); !isListed || r.isConversion && !r.Watcher.GetMap().IsMisplaced(entry.Bucket, piece.Volume) {
 				continue
 			}
 			// The lost pieces of a volume are tried in every scan, and must not use up the rate of the others.
@@ -181,7 +199,11 @@ func (r *relocator) finishEvacuation(evacuation *shardEvacuation) (finished, unf
 	}
 	done := *evacuation.scanned
 	done.Volumes = slices.DeleteFunc(done.Volumes, func(id clustermap.VolumeID) bool { return evacuation.isUnfinished[id] })
-	r.Owner.FinishEvacuation(done)
+	if r.isConversion {
+		r.Owner.FinishConversion(done)
+	} else {
+		r.Owner.FinishEvacuation(done)
+	}
 	return done.Volumes, slices.Sorted(maps.Keys(evacuation.isUnfinished))
 }
 
@@ -214,7 +236,7 @@ func (r *relocator) relocatePieces(entry *metadatarpc.Entry, pieces []object.Pie
 		// A volume whose copies have no pointers may be condemned after GracePeriod, so slow copies are committed sooner.
 		for deadline := runtime.Now() + r.options.GracePeriod/commitsPerGracePeriod; next < len(pieces) && runtime.Now() <= deadline; next++ {
 			move := metadata.PieceMove{Old: pieces[next]}
-			if move.Replacement, errs[next] = r.copyPieces(r.Data, entry, pieces[next:next+1], move.Old.Length); errs[next] != nil {
+			if move.Replacement, errs[next] = r.copyPieces(r.data, entry, pieces[next:next+1], move.Old.Length); errs[next] != nil {
 				errs[next] = r.commitCopy(entry, []metadata.PieceMove{move}, errs[next])
 			} else {
 				moves, movedIndexes = append(moves, move), append(movedIndexes, next)

@@ -30,6 +30,8 @@ type reporter struct {
 	plannedAt   clustermap.ClusterTime
 	baseID      uint64
 	baseVolumes []volumeUsage
+	// Only reportBuckets uses unconverted.
+	unconverted map[clustermap.ShardID]unconvertedCount
 }
 
 // reportVolumes sends the planner the changes of the volumes that the server's shards may point into, and the condemned ones that they do not.
@@ -54,6 +56,7 @@ func (r *reporter) reportVolumes() {
 		return
 	}
 	r.isUrgent.Store(reply.IsUrgent)
+	r.mixedVolumes.Store(&reply.MixedVolumes)
 	r.plannedAt = max(r.plannedAt, reply.PlannedAt)
 }
 
@@ -73,8 +76,13 @@ func (r *reporter) countVolumes() (report *usageReport, volumes []volumeUsage, e
 				lifetime = now - cutoff
 			}
 			rows = rows[:0]
+			needsThreeCopies := shard.Map.GetCopyCount(group.Key.Bucket) == clustermap.MaxReplicaCount
 			for _, row := range group.Volumes {
-				rows = append(rows, volumeUsage{row.ID, row.LiveBytes, entryCount, lifetime})
+				counted := volumeUsage{ID: row.ID, LiveBytes: row.LiveBytes, ScanEntryCount: entryCount, Lifetime: lifetime, NeedsThreeCopies: needsThreeCopies}
+				if row.LiveBytes != 0 && shard.Map.IsMisplaced(group.Key.Bucket, row.ID) {
+					counted.MisplacedBytes = max(row.LiveBytes, 1) // A negative count may hide pointers.
+				}
+				rows = append(rows, counted)
 			}
 			volumes = addUsages(volumes, rows)
 		}
@@ -103,13 +111,14 @@ func (r *reporter) reportBuckets() {
 		return
 	}
 	start, report, buckets := runtime.Now(), &bucketReport{Server: r.Name}, map[clustermap.BucketID]*bucketShare{}
+	copiesChangedAt := current.GetCopiesChangedAt()
 	r.Owner.ReadBucketUsage(func(shard *metadata.ShardUsage) {
 		report.Shards = append(report.Shards, reportedShard{ID: shard.ID, Epoch: shard.Epoch, MapVersion: shard.CountedVersion})
 		for index := range shard.Table.Groups {
 			group := &shard.Table.Groups[index]
 			if bucket := shard.Map.FindBucket(group.Key.Bucket); bucket != nil {
 				if buckets[bucket.ID] == nil {
-					buckets[bucket.ID] = &bucketShare{ID: bucket.ID, OldestWrite: usage.Undated, RefreshedBefore: clustermap.EndOfTime}
+					buckets[bucket.ID] = &bucketShare{ID: bucket.ID, OldestWrite: usage.Undated, RefreshedBefore: clustermap.EndOfTime, CopyCount: bucket.Limits.GetCopyCount()}
 				}
 				buckets[bucket.ID].RefreshedBefore = min(buckets[bucket.ID].RefreshedBefore, r.getRefreshedBefore(markScope{shard.ID, bucket.ID}))
 				isActive := shard.Map.GetVolumeClass(bucket.ID, group.Key.Prefix).GetLifetimeClass() != clustermap.ClassStable
@@ -118,6 +127,11 @@ func (r *reporter) reportBuckets() {
 					_, byteCount := group.Slots.GetTotals()
 					buckets[bucket.ID].UploadSlots.AddHistogram(r.uploads.getSlots(shard.ID, bucket.ID, byteCount))
 				}
+			}
+		}
+		for id, byteCount := range r.countUnconverted(shard, copiesChangedAt) {
+			if share := buckets[id]; share != nil {
+				share.UnconvertedBytes += byteCount
 			}
 		}
 	})

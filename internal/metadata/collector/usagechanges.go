@@ -20,7 +20,10 @@ func searchUsage(volumes []volumeUsage, id clustermap.VolumeID) (int, bool) {
 // addUsages adds added to sums, which it reuses. Both are sorted by ID.
 func addUsages(sums, added []volumeUsage) []volumeUsage {
 	return usage.AddItems(sums, added, getUsageID, func(left, right volumeUsage) volumeUsage {
-		return volumeUsage{left.ID, left.LiveBytes + right.LiveBytes, left.ScanEntryCount + right.ScanEntryCount, max(left.Lifetime, right.Lifetime)}
+		return volumeUsage{
+			left.ID, left.LiveBytes + right.LiveBytes, left.ScanEntryCount + right.ScanEntryCount, max(left.Lifetime, right.Lifetime),
+			left.MisplacedBytes + right.MisplacedBytes, left.NeedsThreeCopies || right.NeedsThreeCopies,
+		}
 	})
 }
 
@@ -41,7 +44,7 @@ func (r *usageReport) setChanges(base, volumes []volumeUsage) {
 		reported := base[0]
 		base = base[1:]
 		if reported.LiveBytes != volume.LiveBytes || !isWithinTolerance(reported.ScanEntryCount, volume.ScanEntryCount) ||
-			!isWithinTolerance(reported.Lifetime, volume.Lifetime) {
+			!isWithinTolerance(reported.Lifetime, volume.Lifetime) || reported.MisplacedBytes != volume.MisplacedBytes || reported.NeedsThreeCopies != volume.NeedsThreeCopies {
 			r.Volumes = append(r.Volumes, volume)
 		}
 	}

@@ -30,6 +30,8 @@ type volumePlanner struct {
 	reports latestReports
 	// uploadVolumes has the volumes in the upload reports since the previous round.
 	uploadVolumes map[clustermap.VolumeID]bool
+	// mixed is that of the latest conversionPlan.
+	mixed []clustermap.VolumeID
 	// plannedAt is the time of the counts of the latest plan, under this controller or an earlier one.
 	plannedAt clustermap.ClusterTime
 }
@@ -52,7 +54,7 @@ func (p *volumePlanner) handleUsageReport(report *usageReport) (*usageReply, err
 	defer p.mutex.Unlock()
 	isRecorded := p.reports.recordReport(report)
 	p.plannedAt = max(p.plannedAt, report.PlannedAt)
-	return &usageReply{LacksBase: !isRecorded, IsUrgent: p.isSpaceShort.Load(), PlannedAt: p.plannedAt}, nil
+	return &usageReply{LacksBase: !isRecorded, IsUrgent: p.isSpaceShort.Load(), PlannedAt: p.plannedAt, MixedVolumes: p.mixed}, nil
 }
 
 func (p *volumePlanner) handleUploadReport(report *uploadReport) (*rpc.Empty, error) {
@@ -77,7 +79,7 @@ func (p *volumePlanner) endTerm() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.activity != nil {
-		p.activity, p.reports = nil, nil
+		p.activity, p.reports, p.mixed = nil, nil, nil
 	}
 	p.counters.removalLag.Store(0)
 	p.counters.storedBytes.Store(0)
@@ -121,10 +123,13 @@ func (p *volumePlanner) publishPlan(current *clustermap.Map, counts *volumeCount
 		}
 	}
 	next := buildPlan(current, counts, p.activity, space, &p.options)
+	p.mutex.Lock()
+	p.mixed = next.conversion.mixed
+	p.mutex.Unlock()
 	if counts.isExact {
 		p.counters.liveBytes.Store(next.liveBytes)
 	}
-	if p.counters.storedBytes.Store(next.storedBytes); len(next.sealed)+len(next.condemned) == 0 {
+	if p.counters.storedBytes.Store(next.storedBytes); len(next.sealed)+len(next.condemned) == 0 && !next.conversion.changesMap() {
 		return true
 	}
 	if _, err := p.Controller.Submit(next.applyPlan); err != nil {
@@ -172,8 +177,13 @@ func (p *volumePlanner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clu
 			sizes[replica.ID] = max(sizes[replica.ID], replica.UsedBytes)
 		}
 	}
-	space.relocatableBytes = computeRelocatableBytes(slices.Collect(maps.Values(hostBytes)))
-	space.exclusiveBytes = computeRelocatableBytes(slices.Collect(maps.Values(exclusiveBytes)))
+	copyCount := clustermap.MinReplicaCount
+	if current.ListUsedClasses()[clustermap.ClassStable.WithCopyCount(clustermap.MaxReplicaCount)] {
+		copyCount = clustermap.MaxReplicaCount
+	}
+	// Relocation may have to write three copies of everything. It falls back to two once fewer hosts have space.
+	space.relocatableBytes = computeRelocatableBytes(slices.Collect(maps.Values(hostBytes))) * clustermap.MinReplicaCount / int64(copyCount)
+	space.exclusiveBytes = computeRelocatableBytes(slices.Collect(maps.Values(exclusiveBytes))) * clustermap.MinReplicaCount / int64(copyCount)
 	return sizes, space
 }
 

@@ -22,14 +22,17 @@ const (
 
 // BucketStatus is one element of the output of `tenure bucket list --json`. A limit that is not set is 0.
 type BucketStatus struct {
-	Name                string  `json:"name"`
-	ObjectCount         int64   `json:"objects"`
-	ObjectBytes         int64   `json:"bytes"`
-	UploadBytes         int64   `json:"upload_bytes"`
-	CacheBytes          int64   `json:"cache_size_bytes"`
-	CacheMinAgeSeconds  float64 `json:"cache_min_age_seconds"`
-	ExpireAfterSeconds  float64 `json:"expire_after_seconds"`
-	QuotaBytes          int64   `json:"quota_bytes"`
+	Name               string  `json:"name"`
+	ObjectCount        int64   `json:"objects"`
+	ObjectBytes        int64   `json:"bytes"`
+	UploadBytes        int64   `json:"upload_bytes"`
+	CacheBytes         int64   `json:"cache_size_bytes"`
+	CacheMinAgeSeconds float64 `json:"cache_min_age_seconds"`
+	ExpireAfterSeconds float64 `json:"expire_after_seconds"`
+	QuotaBytes         int64   `json:"quota_bytes"`
+	CopyCount          int     `json:"copies"`
+	// UnconvertedBytes is about how much of the bucket has another number of copies than CopyCount.
+	UnconvertedBytes    int64   `json:"unconverted_bytes"`
 	RetentionAgeSeconds float64 `json:"retention_age_seconds"`
 	// HitCount and MissCount cover the last hour, at the gateways that answer.
 	HitCount  uint64 `json:"hits"`
@@ -69,6 +72,7 @@ func listBuckets(usage *collector.Usage, nodes []nodeSnapshot) []BucketStatus {
 		indexes[uint32(bucket.ID)], buckets = index, append(buckets, BucketStatus{
 			Name: bucket.Name, ObjectCount: bucket.ObjectCount, ObjectBytes: bucket.ObjectBytes, UploadBytes: bucket.UploadBytes,
 			CacheBytes: limits.CacheBytes, CacheMinAgeSeconds: limits.CacheMinAge.Seconds(), ExpireAfterSeconds: limits.ExpireAfter.Seconds(), QuotaBytes: limits.QuotaBytes,
+			CopyCount: limits.GetCopyCount(), UnconvertedBytes: bucket.UnconvertedBytes,
 			RetentionAgeSeconds: bucket.RetentionAge.Seconds(), EvictedCount: bucket.EvictedCount, EvictedBytes: bucket.EvictedBytes, IsComplete: usage.IsComplete,
 		})
 	}

@@ -57,7 +57,7 @@ func (s *snapshot) listWarnings() []string {
 	if len(names) == 0 {
 		return []string{}
 	}
-	return []string{formatNames(names) + " found records that are invalid in both copies; 'tenure fsck' lists the objects that are lost, if any"}
+	return []string{formatNames(names) + " found records that are invalid in every copy; 'tenure fsck' lists the objects that are lost, if any"}
 }
 
 func (s *snapshot) listHotKeys() []HotKey {

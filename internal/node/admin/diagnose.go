@@ -323,8 +323,13 @@ func (s *Status) addRedundancyProblems(source *snapshot) {
 		names := s.listNodeNames(func(node *NodeStatus) bool {
 			return node.Storage != nil && node.Storage.VolumeCount > 0 && (node.hasFailed() || node.Storage.IncompleteVolumeCount > 0)
 		})
-		s.addProblem(KindVolumesDegraded, names, "%s only one complete, reachable copy", formatCount(count, "volume has", "volumes have"))
+		if volumes.SingleCopyCount == volumes.DegradedCount {
+			s.addProblem(KindVolumesDegraded, names, "%s only one complete, reachable copy", formatCount(count, "volume has", "volumes have"))
+		} else {
+			s.addProblem(KindVolumesDegraded, names, "%s a complete, reachable copy; %d have only one", formatCount(count, "volume lacks", "volumes lack"), volumes.SingleCopyCount)
+		}
 	}
+	s.addCopyCountProblems()
 	if volumes.SharedHostCount > 0 {
 		_, names := s.selectVolumes(source.current, func(servers []*NodeStatus) bool {
 			hosts := map[string]bool{}
@@ -333,7 +338,7 @@ func (s *Status) addRedundancyProblems(source *snapshot) {
 			}
 			return len(hosts) < len(servers)
 		})
-		s.addProblem(KindVolumesSharedHost, names, "%s both copies on one host: %s", formatCount(volumes.SharedHostCount, "volume has", "volumes have"), formatNames(names))
+		s.addProblem(KindVolumesSharedHost, names, "%s two copies on one host: %s", formatCount(volumes.SharedHostCount, "volume has", "volumes have"), formatNames(names))
 	}
 	if volumes.UnmergedCount > 0 {
 		isFormer := map[string]bool{}

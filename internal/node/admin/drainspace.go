@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/config"
 )
 
@@ -15,6 +16,8 @@ func (s *Status) checkDrainSpace(drained *NodeStatus) error {
 		return nil
 	}
 	var neededBytes, freeBytes int64
+	// The replicas that no other host can take are given up.
+	movedShare := max(0, 1-float64(s.CountReducedVolumes(drained))/float64(max(1, drained.Storage.VolumeCount)))
 	hostFreeBytes, meanVolumeBytes := map[string]int64{}, map[string]int64{}
 	for index := range s.Nodes {
 		switch node := &s.Nodes[index]; {
@@ -22,7 +25,7 @@ func (s *Status) checkDrainSpace(drained *NodeStatus) error {
 		case node.mayHoldUnreportedVolumes():
 			return nil // Its space is unknown.
 		case node.Name == drained.Name || node.State == StateDraining:
-			neededBytes += node.Storage.UsedBytes
+			neededBytes += int64(movedShare * float64(node.Storage.UsedBytes))
 			meanVolumeBytes[node.Name] = node.Storage.UsedBytes / int64(max(1, node.Storage.VolumeCount))
 		default:
 			freeBytes += node.Storage.FreeBytes
@@ -33,7 +36,7 @@ func (s *Status) checkDrainSpace(drained *NodeStatus) error {
 		return fmt.Errorf("draining %s needs %s on the other storage servers, and they have %s free; add a server or delete objects first",
 			drained.Name, FormatBytes(neededBytes), FormatBytes(freeBytes))
 	}
-	partnerBytes := s.sumBytesByPartnerHost(meanVolumeBytes)
+	partnerBytes := s.sumBytesByPartnerHost(meanVolumeBytes, movedShare < 1)
 	for _, host := range slices.Sorted(maps.Keys(partnerBytes)) {
 		if otherBytes := freeBytes - hostFreeBytes[host]; partnerBytes[host] > otherBytes {
 			return fmt.Errorf("draining %s needs about %s outside host %s, which has the other copies, and the remaining hosts have %s free; add a server or delete objects first",
@@ -44,9 +47,13 @@ func (s *Status) checkDrainSpace(drained *NodeStatus) error {
 }
 
 // sumBytesByPartnerHost estimates the size of the replicas on the servers in meanVolumeBytes, by the host of each other replica that stays.
-func (s *Status) sumBytesByPartnerHost(meanVolumeBytes map[string]int64) map[string]int64 {
+// If isReducing is set, a volume of three replicas moves none.
+func (s *Status) sumBytesByPartnerHost(meanVolumeBytes map[string]int64, isReducing bool) map[string]int64 {
 	byteCounts := map[string]int64{}
 	for volume := range s.listedVolumes.IterateVolumes() {
+		if isReducing && len(volume.Replicas) == clustermap.MaxReplicaCount {
+			continue
+		}
 		var movedBytes int64
 		for _, replica := range volume.Replicas {
 			movedBytes += meanVolumeBytes[replica.Server]

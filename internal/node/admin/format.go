@@ -196,8 +196,12 @@ func (a StopAdvice) FormatStopAdvice() string {
 
 // FormatProgress describes the copy in one line.
 func (c CopyProgress) FormatProgress() string {
-	return fmt.Sprintf("volume %d from %s to %s, replacing %s (%s): %s of %s",
-		c.Volume, c.Source, c.Target, c.Previous, c.Reason, FormatBytes(c.CopiedBytes), FormatBytes(c.TotalBytes))
+	replaced := ""
+	if c.Previous != "" {
+		replaced = ", replacing " + c.Previous
+	}
+	return fmt.Sprintf("volume %d from %s to %s%s (%s): %s of %s",
+		c.Volume, c.Source, c.Target, replaced, c.Reason, FormatBytes(c.CopiedBytes), FormatBytes(c.TotalBytes))
 }
 
 // FormatSummary describes the takeover in one line, without its time.

@@ -26,16 +26,16 @@ type CheckReport struct {
 	PartCount         int64 `json:"part_count"`
 	PieceCount        int64 `json:"piece_count"`
 	CheckedBytes      int64 `json:"checked_bytes"`
-	// DegradedCount counts the pieces with one good copy.
+	// DegradedCount counts the pieces of whose copies only some are good.
 	DegradedCount int64 `json:"degraded_count"`
 	// UnreachableCount counts the pieces without a good copy, of which a server that did not answer may hold one.
 	UnreachableCount int64 `json:"unreachable_count"`
-	// LostCount counts the pieces whose copies are both damaged or lost.
+	// LostCount counts the pieces whose copies are all damaged or lost.
 	LostCount int64          `json:"lost_count"`
 	Problems  []PieceProblem `json:"problems"`
 }
 
-// CountProblems returns the number of pieces with fewer than two good copies.
+// CountProblems returns the number of pieces with a copy that is not good.
 func (r *CheckReport) CountProblems() int64 {
 	return r.DegradedCount + r.UnreachableCount + r.LostCount
 }
@@ -51,7 +51,7 @@ func (r *CheckReport) selectCount(piece *Piece) *int64 {
 	return &r.LostCount
 }
 
-// PieceProblem is a live piece with fewer than two good copies.
+// PieceProblem is a live piece with a copy that is not good.
 type PieceProblem struct {
 	Bucket     string `json:"bucket"`
 	Key        string `json:"key"`
@@ -78,7 +78,7 @@ type pageItem struct {
 	verified Piece
 }
 
-// CheckPointers reads both copies of every piece of every object and part, with
+// CheckPointers reads every copy of every piece of every object and part, with
 // about concurrency pieces in progress. It is safe under load, and covers each
 // version that exists throughout the call. reportProgress is called after each page.
 func (c *Client) CheckPointers(concurrency int, reportProgress func(CheckReport)) (CheckReport, error) {
@@ -108,7 +108,7 @@ func (c *pointerCheck) checkShard(shard clustermap.ShardID) error {
 			return err
 		}
 		err = sched.RunParallel(c.Endpoint.Runtime, len(items), c.concurrency, func(index int) (err error) {
-			items[index].verified, err = c.verifyPiece(items[index].pointer)
+			items[index].verified, err = c.verifyPiece(items[index].pointer, items[index].entry.Bucket)
 			return err
 		})
 		if err != nil {

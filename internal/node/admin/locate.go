@@ -21,6 +21,8 @@ const (
 	CopyUnreachable = "unreachable"
 	// CopyLost is a copy that is missing or damaged, and that only a server which is declared lost could supply (R2).
 	CopyLost = "lost"
+	// CopyPending is a copy that the bucket should have, and that no server has been given yet.
+	CopyPending = "pending"
 )
 
 // Location names a key's owner, and its current version if it has one.
@@ -85,7 +87,7 @@ func (c *Client) Locate(bucketName, key string) (*Location, error) {
 		RequestID: hex.EncodeToString(found.Creator.ID[:]), Writer: reply.Writer, Pieces: make([]Piece, len(found.Pieces)),
 	}
 	return location, sched.RunParallel(c.Endpoint.Runtime, len(found.Pieces), 4, func(index int) (err error) {
-		location.Version.Pieces[index], err = c.verifyPiece(found.Pieces[index])
+		location.Version.Pieces[index], err = c.verifyPiece(found.Pieces[index], bucket.ID)
 		return err
 	})
 }
@@ -97,7 +99,7 @@ func getMemberName(current *clustermap.Map, incarnation clustermap.IncarnationID
 	return ""
 }
 
-func (c *Client) verifyPiece(pointer object.Piece) (Piece, error) {
+func (c *Client) verifyPiece(pointer object.Piece, bucket clustermap.BucketID) (Piece, error) {
 	piece := Piece{Volume: pointer.Volume, Extent: fmt.Sprintf("%016x", pointer.Extent), Offset: pointer.Offset, LengthBytes: pointer.Length}
 	copies, err := c.Data.VerifyPiece(pointer)
 	if errors.Is(err, extent.ErrGone) {
@@ -116,6 +118,9 @@ func (c *Client) verifyPiece(pointer object.Piece) (Piece, error) {
 		} else if errors.Is(status.Err, object.ErrDataLost) {
 			piece.Copies[index].State = CopyLost
 		}
+	}
+	if piece.countCopies(CopyGood) > 0 && len(copies) < c.Watcher.GetMap().GetCopyCount(bucket) {
+		piece.Copies = append(piece.Copies, Copy{State: CopyPending, Error: "repair has yet to add this copy"})
 	}
 	return piece, nil
 }

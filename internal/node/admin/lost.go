@@ -16,7 +16,7 @@ import (
 
 const deleteRetryInterval = 200 * time.Millisecond
 
-// ListLost returns one problem for each object or part that has a piece whose copies are both CopyLost.
+// ListLost returns one problem for each object or part that has a piece whose copies are all CopyLost.
 func (r *CheckReport) ListLost() (lost []PieceProblem) {
 	for _, problem := range r.Problems {
 		if problem.Piece.hasOnlyCopies(CopyLost) && (len(lost) == 0 || lost[len(lost)-1].entry != problem.entry) {
@@ -98,7 +98,7 @@ func (s *Status) ListUnreadServers() []string {
 func (s *Status) addLossProblem() {
 	if damagedCount := s.Volumes.DamagedCount; damagedCount > 0 {
 		names := s.ListUnreadServers()
-		s.addProblem(KindVolumesDamaged, names, "objects may be lost: %s records that are invalid in both copies; list the keys with 'tenure fsck', and "+
+		s.addProblem(KindVolumesDamaged, names, "objects may be lost: %s records that are invalid in every copy; list the keys with 'tenure fsck', and "+
 			"overwrite or delete them, or give the records up with 'tenure drain %s --lost'", formatCount(damagedCount, "volume has", "volumes have"), cmp.Or(strings.Join(names, " "), "NODE"))
 	}
 	if lostCount := s.Volumes.LostCount; lostCount > 0 {

@@ -31,7 +31,7 @@ type NodeReport struct {
 	UnreachablePeers []Peer
 	// Settings is the result of config.Config.ListSettings for the file that the process has read.
 	Settings map[string]string
-	// LostRecordCount counts the records that a storage server has found invalid in both copies since it started.
+	// LostRecordCount counts the records that a storage server has found invalid in every copy since it started.
 	LostRecordCount uint64
 	// LostWritesReason is empty unless a storage server had witnessed writes, before it started, that the running history lacks.
 	LostWritesReason string

@@ -64,10 +64,12 @@ var (
 	KindNoController          = newProblemKind(CategoryCause, "no_controller")
 
 	KindVolumesDegraded   = newProblemKind(CategoryRecovery, "volumes_degraded")
+	KindCopiesMissing     = newProblemKind(CategoryRecovery, "copies_missing")
 	KindVolumesSharedHost = newProblemKind(CategoryRecovery, "volumes_shared_host")
 	KindVolumesUnmerged   = newProblemKind(CategoryRecovery, "volumes_unmerged")
 	KindRepairDelayed     = newProblemKind(CategoryRecovery, "repair_delayed")
 	KindCopiesPending     = newProblemKind(CategoryRecovery, "copies_pending")
+	KindBucketsConverting = newProblemKind(CategoryRecovery, "buckets_converting")
 	KindNodeDraining      = newProblemKind(CategoryRecovery, "node_draining")
 	KindShardsMoving      = newProblemKind(CategoryRecovery, "shards_moving")
 	KindBackendMoving     = newProblemKind(CategoryRecovery, "backend_moving")

@@ -172,22 +172,24 @@ type ShardStatus struct {
 
 // VolumeCounts counts volumes by state. Its fields are those of the controller's VolumeSummary.
 type VolumeCounts struct {
-	OpenCount          int `json:"open"`
-	SealedCount        int `json:"sealed"`
-	CondemnedCount     int `json:"condemned"`
-	DegradedCount      int `json:"one_copy"`
-	UnavailableCount   int `json:"no_copy"`
-	SharedHostCount    int `json:"shared_host"`
-	SharedZoneCount    int `json:"shared_zone"`
-	DamagedCount       int `json:"damaged"`
-	UnmergedCount      int `json:"unmerged"`
-	LostCount          int `json:"lost"`
-	PendingCopyCount   int `json:"pending_copies"`
-	DelayedCopyCount   int `json:"delayed_copies"`
-	RebalanceCopyCount int `json:"rebalance_copies"`
+	OpenCount           int `json:"open"`
+	SealedCount         int `json:"sealed"`
+	CondemnedCount      int `json:"condemned"`
+	SingleCopyCount     int `json:"one_copy"`
+	DegradedCount       int `json:"degraded"`
+	UnavailableCount    int `json:"no_copy"`
+	MissingReplicaCount int `json:"missing_third_copy"`
+	SharedHostCount     int `json:"shared_host"`
+	SharedZoneCount     int `json:"shared_zone"`
+	DamagedCount        int `json:"damaged"`
+	UnmergedCount       int `json:"unmerged"`
+	LostCount           int `json:"lost"`
+	PendingCopyCount    int `json:"pending_copies"`
+	DelayedCopyCount    int `json:"delayed_copies"`
+	RebalanceCopyCount  int `json:"rebalance_copies"`
 }
 
-// CopyProgress is the replacement of the copy of a volume on Previous by one on Target, which reads from Source.
+// CopyProgress is the replacement of the copy of a volume on Previous by one on Target, which reads from Source. Without Previous, it adds a copy.
 type CopyProgress struct {
 	Volume      clustermap.VolumeID `json:"volume"`
 	Previous    string              `json:"previous"`

@@ -66,7 +66,7 @@ func TestStatusNamesEachFaultAndRefusesTheStopsThatItMakesUnsafe(t *testing.T) {
 				f.getNode("storage-3").Host, f.current.FindStorageServer("storage-3").Host = "host-1", "host-1"
 				f.controller.Volumes.DegradedCount, f.controller.Volumes.SharedHostCount = 2, 2
 			},
-			[]ProblemKind{KindVolumesSharedHost}, "both copies on one host: storage-1 and storage-3", []string{"storage-2", "host-1", "host-2"},
+			[]ProblemKind{KindVolumesSharedHost}, "two copies on one host: storage-1 and storage-3", []string{"storage-2", "host-1", "host-2"},
 		},
 		"full storage server": {
 			func(f *fixture) { f.getStorage("storage-1").FreeBytes = 0 },

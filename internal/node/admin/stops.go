@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/witness"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/node/config"
@@ -18,8 +19,8 @@ type stopAdvisor struct {
 	source      *snapshot
 	replicaSets [][]*NodeStatus
 	failedLinks []link
-	// partners lists for each storage server the others with which it shares a volume.
-	partners map[string][]*NodeStatus
+	// partners lists for each storage server the distinct sets of the other servers of its volumes.
+	partners map[string][][]*NodeStatus
 	// storage holds the controller's view, which knows the state of each replica.
 	storage map[string]*controllerrpc.StorageStatus
 	// hasHeartbeat holds the gateways that have recently reported to the controller.
@@ -46,19 +47,20 @@ func (s stopSet) hasRole(role config.Role) bool {
 
 // addStopAdvice must follow addProblems.
 func (s *Status) addStopAdvice(source *snapshot) {
-	advisor := stopAdvisor{status: s, source: source, failedLinks: s.listFailedLinks(), partners: map[string][]*NodeStatus{}, storage: map[string]*controllerrpc.StorageStatus{}}
+	advisor := stopAdvisor{status: s, source: source, failedLinks: s.listFailedLinks(), partners: map[string][][]*NodeStatus{}, storage: map[string]*controllerrpc.StorageStatus{}}
 	advisor.replicaSets, _ = s.listReplicaSets(source.placement)
 	advisor.replicaSets = append(advisor.replicaSets, s.listSwitchingSources(source.placement)...)
 	advisor.diskErrors, advisor.hasHeartbeat = map[string]error{}, map[string]bool{}
 	for _, node := range source.nodes {
 		advisor.diskErrors[node.Name] = node.diskErr
 	}
+	isListed := map[[clustermap.MaxReplicaCount]*NodeStatus]bool{}
 	s.selectVolumes(source.current, func(servers []*NodeStatus) bool {
-		for _, server := range servers {
-			for _, partner := range servers {
-				if partner != server && !slices.Contains(advisor.partners[server.Name], partner) {
-					advisor.partners[server.Name] = append(advisor.partners[server.Name], partner)
-				}
+		var key [clustermap.MaxReplicaCount]*NodeStatus
+		if copy(key[:], servers); !isListed[key] {
+			isListed[key] = true
+			for index, server := range servers {
+				advisor.partners[server.Name] = append(advisor.partners[server.Name], slices.Concat(servers[:index], servers[index+1:]))
 			}
 		}
 		return false
@@ -184,13 +186,9 @@ func (a *stopAdvisor) findStorageRisk(stopped stopSet) string {
 		if node.mayHoldUnreportedVolumes() && node.State == StateDraining {
 			return node.Name + " has not reported its volumes yet, and may hold the only copy of some"
 		}
-		for _, partner := range a.partners[node.Name] {
-			if stopped.hasNode(partner) {
-				return fmt.Sprintf("%s and %s hold both copies of some volumes", node.Name, partner.Name)
-			} else if !partner.isReady {
-				return fmt.Sprintf("the other copy of some volumes is on %s, which is not ready", partner.Name)
-			} else if err := a.diskErrors[partner.Name]; err != nil {
-				return fmt.Sprintf("the other copy of some volumes is on %s, whose disk has failed a probe: %v", partner.Name, err)
+		for _, partners := range a.partners[node.Name] {
+			if risk := a.findLastCopyRisk(node, partners, stopped); risk != "" {
+				return risk
 			}
 		}
 		remainsWritable := func(other *NodeStatus) bool {
@@ -201,6 +199,36 @@ func (a *stopAdvisor) findStorageRisk(stopped stopSet) string {
 		if node.isWritableStorage() && a.status.countHosts(2, remainsWritable) < 2 {
 			return "writes need storage servers with free space on two other hosts"
 		}
+	}
+	return ""
+}
+
+// findLastCopyRisk returns "" if one of partners, the other servers of some volumes of node, keeps its copies available.
+func (a *stopAdvisor) findLastCopyRisk(node *NodeStatus, partners []*NodeStatus, stopped stopSet) (risk string) {
+	remaining := slices.DeleteFunc(slices.Clone(partners), stopped.hasNode)
+	if len(remaining) == 0 {
+		names := []string{node.Name}
+		for _, partner := range partners {
+			names = append(names, partner.Name)
+		}
+		return formatNames(names) + " hold all copies of some volumes"
+	}
+	working := slices.DeleteFunc(slices.Clone(remaining), func(partner *NodeStatus) bool {
+		if !partner.isReady {
+			risk = fmt.Sprintf("the other copy of some volumes is on %s, which is not ready", partner.Name)
+		} else if err := a.diskErrors[partner.Name]; err != nil {
+			risk = fmt.Sprintf("the other copy of some volumes is on %s, whose disk has failed a probe: %v", partner.Name, err)
+		}
+		return !partner.isReady || a.diskErrors[partner.Name] != nil
+	})
+	switch {
+	case len(working) == 0:
+		return risk
+	case len(working) == len(partners):
+		return "" // The controller's StopRisk covers each of their replicas.
+	}
+	if server := a.storage[working[0].Name]; server == nil || !server.Reachable || server.DiskError != "" || server.IncompleteVolumeCount > 0 {
+		return fmt.Sprintf("the last copy of some volumes is on %s, whose replicas are not all complete", working[0].Name)
 	}
 	return ""
 }

@@ -67,6 +67,7 @@ type Cluster struct {
 	LeaseDuration   Duration `toml:"lease_duration" comment:"A metadata server that is silent for this long loses its shards."`
 	RetryWindow     Duration `toml:"retry_window" comment:"A retry within this time returns the original outcome."`
 	RequestAgeLimit Duration `toml:"request_age_limit" comment:"A write that is still undecided this long after it reached a gateway is refused."`
+	CopyCount       int      `toml:"copies" comment:"2 or 3: the number of copies of each object in a new bucket. See 'tenure bucket set --copies'."`
 	RepairDelay     Duration `toml:"repair_delay" comment:"A storage or backend server that has failed for this long has its data copied elsewhere."`
 	ScrubPeriod     Duration `toml:"scrub_period" comment:"Time in which each storage and backend server reads and verifies all that it stores."`
 	RepairRate      ByteSize `toml:"repair_rate" comment:"Bytes per second that one storage or backend server receives for repair, drain and catch-up."`
@@ -189,7 +190,7 @@ func getDefaults() *Config {
 	return &Config{
 		Cluster: Cluster{
 			Backend: BackendOrdered, ShardCount: 256, LeaseDuration: "2s", RetryWindow: "1h", RequestAgeLimit: "1h",
-			RepairDelay: "1m", ScrubPeriod: "24h", RepairRate: "64MiB", VolumeSize: automaticSize, IndexCacheSize: "256MiB",
+			CopyCount: 2, RepairDelay: "1m", ScrubPeriod: "24h", RepairRate: "64MiB", VolumeSize: automaticSize, IndexCacheSize: "256MiB",
 		},
 		S3:         S3{Region: "us-east-1", CacheSize: "256MiB"},
 		Collection: Collection{Interval: "5s", GracePeriod: "30s", RelocationRate: "64MiB", RelocationPercent: 10},

@@ -85,6 +85,7 @@ func (c *Config) findProblems() []problem {
 	v.requireDuration("cluster.lease_duration", cluster.LeaseDuration, "500ms", "3s") // P5 needs at most 3 s.
 	v.requireDuration("cluster.retry_window", cluster.RetryWindow, "10s", "168h")
 	v.requireDuration("cluster.request_age_limit", cluster.RequestAgeLimit, "2m", "24h") // A sixteenth of it must exceed a step of cluster time (R16).
+	v.require(cluster.CopyCount == 2 || cluster.CopyCount == 3, "cluster.copies", "%d is invalid; use 2 or 3", cluster.CopyCount)
 	v.requireDuration("cluster.repair_delay", cluster.RepairDelay, "1s", "168h")
 	v.requireDuration("cluster.scrub_period", cluster.ScrubPeriod, "1m", "2160h")
 	v.requireSize("cluster.repair_rate", cluster.RepairRate, "1MiB", "64GiB")

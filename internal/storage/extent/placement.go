@@ -114,6 +114,7 @@ func (p *placer) selectTarget(class clustermap.VolumeClass, worst rank, now time
 		}
 	}
 	var best *target
+	class = p.findUsedClass(class)
 	bestRank, allowsFallback := worst+1, p.allowsFallback(class, now)
 	for classOffset := range lifetimeClassCount {
 		targets := p.getTargets(class, classOffset)
@@ -216,6 +217,7 @@ func (p *placer) startPiece(u *upload, selected *target) record.Address {
 
 // listUsableTargets returns the open volumes that have all replicas and no failing server: the healthiest first, and of those the ones of class. The order is otherwise random.
 func (p *placer) listUsableTargets(class clustermap.VolumeClass, now time.Duration) (usable []*target) {
+	class = p.findUsedClass(class)
 	for classOffset := range lifetimeClassCount {
 		if targets := p.getTargets(class, classOffset); len(targets) > 0 {
 			firstIndex := p.runtime.Random() % uint64(len(targets))

@@ -81,6 +81,19 @@ func (p *placer) getTargets(class clustermap.VolumeClass, offset int) []*target 
 	return p.targets[(class + clustermap.VolumeClass(offset)).WithCopyCount(class.GetCopyCount())]
 }
 
+// findUsedClass returns class, unless no bucket has its copy count any longer, and so no such volume is open. A write in progress then takes the other count.
+func (p *placer) findUsedClass(class clustermap.VolumeClass) clustermap.VolumeClass {
+	for classOffset := range lifetimeClassCount {
+		if len(p.getTargets(class, classOffset)) > 0 {
+			return class
+		}
+	}
+	if p.routedMap == nil || p.routedMap.ListUsedClasses()[clustermap.ClassStable.WithCopyCount(class.GetCopyCount())] {
+		return class
+	}
+	return class.WithCopyCount(clustermap.MinReplicaCount + clustermap.MaxReplicaCount - class.GetCopyCount())
+}
+
 // allowsFallback reports whether every target with the copy count of class lacks a replica, or has a server that is out of service.
 // One that is only slow, overloaded or about to be replaced is waited for.
 func (p *placer) allowsFallback(class clustermap.VolumeClass, now time.Duration) bool {

@@ -9,7 +9,7 @@ import (
 
 const copyPollInterval = 250 * time.Millisecond
 
-// NewCopyCheck returns an Options.CheckCopies for a Tenure cluster. It reads both copies of every
+// NewCopyCheck returns an Options.CheckCopies for a Tenure cluster. It reads every copy of every
 // piece. For a storage server that is unreachable, it waits up to timeout for its return or a repair.
 // A damaged or missing copy fails at once, because reading it starts a repair that would hide it.
 func NewCopyCheck(client *admin.Client, timeout time.Duration) func(bucket, key string) error {
