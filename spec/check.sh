@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check.sh [quick|full] [copies|identical|log|map|move|pipeline|quorum|retention|rollback|shard|witness]...   (default: quick, all models)
+# Usage: check.sh [quick|full] [copies|identical|log|map|move|pipeline|plan|quorum|retention|rollback|shard|witness]...   (default: quick, all models)
 #
 # quick checks small bounds in under two minutes; full adds the large bounds.
 # Prints one line per case. Exits with 1 if any result differs from the expected
@@ -110,6 +110,15 @@ check_pipeline() {
 	done
 }
 
+check_plan() {
+	check_case plan pass LAST_VERSION=4
+	check_large_case plan pass
+	check_case plan records_kept MUTANT_ANY_BASE
+	check_case plan records_kept MUTANT_TERM_FORGETS_CHANGES
+	check_case plan pointer_valid MUTANT_PLANNER_VERSION
+	check_case plan cutoff_has_rule MUTANT_ANY_BUCKET
+}
+
 check_quorum() {
 	check_case quorum pass ROLLBACK
 	check_case quorum pass REPLACEMENT
@@ -213,12 +222,12 @@ check_witness() {
 	check_case witness restored_batches PROBE_SURVIVAL BATCH_COUNT=1
 }
 
-(($# > 0)) || set -- copies identical log map move pipeline quorum retention rollback shard witness
+(($# > 0)) || set -- copies identical log map move pipeline plan quorum retention rollback shard witness
 for model in "$@"; do
 	case $model in
-	copies | identical | log | map | move | pipeline | quorum | retention | rollback | shard | witness) "check_$model" ;;
+	copies | identical | log | map | move | pipeline | plan | quorum | retention | rollback | shard | witness) "check_$model" ;;
 	*)
-		echo "unknown model '$model': expected copies, identical, log, map, move, pipeline, quorum, retention, rollback, shard or witness" >&2
+		echo "unknown model '$model': expected copies, identical, log, map, move, pipeline, plan, quorum, retention, rollback, shard or witness" >&2
 		exit 2
 		;;
 	esac

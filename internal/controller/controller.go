@@ -57,7 +57,9 @@ type Controller struct {
 	detector     *detector
 	counters     counters
 	// term is nil while this process does not lead.
-	term         atomic.Pointer[term]
+	term atomic.Pointer[term]
+	// planning is nil while this process is not the planner.
+	planning     atomic.Pointer[plannerRole]
 	stopping     atomic.Bool
 	wakeElection sched.Signal
 	wakeReporter sched.Signal
@@ -81,6 +83,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Con
 	})
 	dependencies.Owner.SetReportListener(c.wakeReporter.Notify)
 	dependencies.Watcher.Subscribe(func() {
+		c.followPlannerRole(ctx)
 		c.wakeReporter.Notify()
 		c.notifyObservation()
 		c.mapChanged.Broadcast()
@@ -120,7 +123,7 @@ func (c *Controller) runCampaign(ctx context.Context, known *clustermap.Map, pen
 		return campaignResult{}
 	}
 	elected := newTerm(c.dependencies, &c.options, c.detector, &c.counters, writer, self)
-	elected.ownership.penaltyUntil = penaltyUntil
+	elected.ownership.penaltyUntil, elected.isCutOffFromStorage = penaltyUntil, c.isCutOffFromStorage
 	result := campaignResult{endReason: elected.commitFirstMap(known)}
 	result.electionDuration = c.runtime.Now() - startedAt
 	if result.endReason != nil {
@@ -235,7 +238,10 @@ func (c *Controller) buildReport() *controllerrpc.MemberReport {
 }
 
 func (c *Controller) handleRequest(request *controllerrpc.Request) (*controllerrpc.Reply, error) {
-	if term := c.term.Load(); term != nil && (request.Controller == 0 || request.Controller == term.self) {
+	if request.IsForPlanner() {
+		return c.handlePlannerRequest(request)
+	}
+	if term := c.term.Load(); term != nil && (request.Recipient == 0 || request.Recipient == term.self) {
 		return term.handleRequest(request)
 	}
 	return nil, controllerrpc.ErrNotController

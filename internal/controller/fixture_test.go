@@ -65,6 +65,8 @@ type cluster struct {
 	diskHooks    map[string]storagetest.Hook
 	// transferRates overrides the TransferBytesPerSecond of a storage server.
 	transferRates map[string]int64
+	// ignoresExit has the storage servers that keep running although they are superseded.
+	ignoresExit map[string]bool
 	// written holds the keys whose writes were acknowledged. Each key's body is its name.
 	written []string
 }
@@ -130,8 +132,13 @@ func (c *cluster) startProcess(name string) (*simulator.Process, clustermap.Node
 			return attribute
 		}})).With("process", name)
 	}
-	watcher := mapstore.NewWatcher(c.t.Context(), process, c.backend.Connect(process), mapstore.GetDefaultOptions(), logger)
-	return process, clustermap.Node{Name: name, Address: name, Host: cmp.Or(c.hosts[name], name), Zone: c.zones[name]}, watcher, logger
+	node, store := clustermap.Node{Name: name, Address: name, Host: cmp.Or(c.hosts[name], name), Zone: c.zones[name]}, c.backend.Connect(process)
+	if !strings.HasPrefix(name, "metadata") {
+		return process, node, mapstore.NewFollowingWatcher(c.t.Context(), process.GetEndpoint(), node.GetPeer(), store, mapstore.GetDefaultOptions(), logger), logger
+	}
+	watcher := mapstore.NewWatcher(c.t.Context(), process, store, mapstore.GetDefaultOptions(), logger)
+	mapstore.ServeFollowers(process.GetEndpoint(), watcher, store)
+	return process, node, watcher, logger
 }
 
 func (c *cluster) isLarge() bool { return c.options.ShardCount > shardCount }
@@ -159,9 +166,13 @@ func (c *cluster) startStorage(name string) {
 		return nil
 	})
 	bootID := clustermap.BootID(process.Random())
-	storage.Start(c.t.Context(), storage.Dependencies{Endpoint: process.GetEndpoint(), Watcher: watcher, Disk: disk, Name: name, BootID: bootID, Logger: logger}, options)
+	server := storage.Start(c.t.Context(), storage.Dependencies{Endpoint: process.GetEndpoint(), Watcher: watcher, Disk: disk, Name: name, BootID: bootID, Logger: logger}, options)
 	client.New(process.GetEndpoint(), watcher, client.GetDefaultOptions(), logger).StartStorageRegistration(c.t.Context(), client.StorageProcess{
-		Node: node, BootID: bootID, Disk: c.devices[name], Exit: c.Fail,
+		Node: node, BootID: bootID, Disk: c.devices[name], Server: server, Exit: func(reason error) {
+			if !c.ignoresExit[name] {
+				c.Fail(reason)
+			}
+		},
 	})
 	c.storage[name] = process
 }

@@ -73,3 +73,6 @@ func (o *Options) getMaxTimeAdvance() time.Duration { return 2 * o.ClusterTimeSt
 
 // getCallTimeout returns the timeout of a probe, an announcement or a report.
 func (o *Options) getCallTimeout() time.Duration { return o.LeaseDuration / 2 }
+
+// getHeartbeatLifetime returns the time after which a gateway without a heartbeat is forgotten.
+func (o *Options) getHeartbeatLifetime() time.Duration { return 2 * o.LeaseDuration }

@@ -345,30 +345,24 @@ func hasPendingRelease(current *clustermap.Map, member clustermap.Member) bool {
 
 // updateIsolation marks the members that most gateways cannot reach, or that neither a gateway nor the controller reaches.
 func (o *ownershipManager) updateIsolation(draft *clustermap.Draft) {
-	gateways := o.gateways.listGateways(&draft.Map)
-	if len(gateways) == 0 || o.runtime.Now()-o.startedAt < o.options.LeaseDuration/2+getExtraHeartbeatDelay(&draft.Map) {
+	gateways := o.gateways.getSummary()
+	if gateways.GatewayCount == 0 || gateways.Age < o.options.LeaseDuration/2 {
 		return // Too few gateways have reported in this term to form a majority.
-	}
-	unreachableReportCounts := map[clustermap.IncarnationID]int{}
-	for _, gateway := range gateways {
-		for _, incarnation := range gateway.Heartbeat.Unreachable {
-			unreachableReportCounts[incarnation]++
-		}
 	}
 	// What holds for every owner, as while the gateways open their first connections, is no reason to move shards.
 	shardCounts, sharedCount := draft.CountShards(), 0
 	if len(shardCounts) > 1 {
-		sharedCount = len(gateways)
+		sharedCount = gateways.GatewayCount
 		for owner := range shardCounts {
-			sharedCount = min(sharedCount, unreachableReportCounts[owner])
+			sharedCount = min(sharedCount, gateways.CountUnreachable(owner))
 		}
 	}
 	for _, member := range draft.Members {
-		count, observed := unreachableReportCounts[member.Incarnation], o.detector.getHealth(member.Incarnation)
+		count, observed := gateways.CountUnreachable(member.Incarnation), o.detector.getHealth(member.Incarnation)
 		if !member.Isolated && !observed.isPartitioned() {
 			count -= sharedCount
 		}
 		// Only a gateway with requests for the member reports it, so one report suffices if this process's probes fail too.
-		draft.SetIsolated(member.Incarnation, 2*count > len(gateways) || count > 0 && !observed.isReachable())
+		draft.SetIsolated(member.Incarnation, 2*count > gateways.GatewayCount || count > 0 && !observed.isReachable())
 	}
 }

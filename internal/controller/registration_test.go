@@ -64,7 +64,7 @@ func TestAnswerOfSupersededProcessRejectsNoSuccessor(t *testing.T) {
 	t.Parallel()
 	runCluster(t, shape{metadataCount: 1, storageCount: 3, gatewayCount: 1}, func(c *cluster) {
 		paused, claim := c.storage["storage-0"], c.newClaim("storage-0", "elsewhere")
-		c.BlockLink("storage-0", "backend") // It must not see the map that supersedes it, or it exits.
+		c.ignoresExit = map[string]bool{"storage-0": true} // It answers the second probe.
 		paused.Pause()
 		c.Sleep(10 * time.Second)
 		var firstErr, secondErr error

@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
-	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/platform/rpc"
 )
 
 // findReasonToResign returns nil unless another member would be a better controller.
 func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffFromStorage func(isCutInherited func(rpc.Peer) bool) bool) error {
 	sets := o.classifyMembers(&draft.Map)
-	unreachableCount, answeringCount, oneWayCount, isLastResort := 0, 0, 0, o.isLastResort(&draft.Map)
+	unreachableCount, answeringCount, oneWayCount, isLastResort := 0, 0, 0, o.isLastResort()
 	for _, member := range sets.live {
 		observed, peer := o.detector.getHealth(member), draft.FindMember(member).GetPeer()
 		unreachableCount += countIf(!observed.isReachable() && !o.isCutInherited(peer) && !(isLastResort && o.hasFailedSinceTermStart(peer)))
@@ -28,7 +27,7 @@ func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffF
 	case self.Draining && len(o.sealing) == 0 && len(sets.preferred) == 0 && slices.ContainsFunc(sets.eligible, o.isRelayed):
 		// A controller requests releases only for members that it reaches directly, so the one behind the cut link must lead.
 		return errHandedOver
-	case unreachableCount > sets.reachableCount, unreachableCount == sets.reachableCount && unreachableCount > 0 && o.isCutOffFromGateways(&draft.Map):
+	case unreachableCount > sets.reachableCount, unreachableCount == sets.reachableCount && unreachableCount > 0 && o.isCutOffFromGateways():
 		// A member that is paused or cut off from the backend also stops answering. Its lease decides that case.
 		if !slices.ContainsFunc(sets.live, func(member clustermap.IncarnationID) bool {
 			return o.detector.getHealth(member).leaseAge > o.options.LeaseDuration/2
@@ -58,9 +57,9 @@ func (o *ownershipManager) hasFailedSinceTermStart(peer rpc.Peer) bool {
 // isLastResort reports whether this process was elected after a resignation despite its penalty, and gateways reach it.
 // The other candidates are then cut off too, and without this exception each would resign in its first round.
 // It ends after three steps of cluster time, since this process cannot observe that the others' cuts have healed, and a takeover must then meet P5.
-func (o *ownershipManager) isLastResort(current *clustermap.Map) bool {
+func (o *ownershipManager) isLastResort() bool {
 	deadline := min(o.penaltyUntil, o.startedAt+3*o.options.ClusterTimeStep)
-	return o.followsResignation && o.runtime.Now() < deadline && !o.isCutOffFromGateways(current)
+	return o.followsResignation && o.runtime.Now() < deadline && !o.isCutOffFromGateways()
 }
 
 // isRoleSuspect reports whether another member was slow shortly before the slow controller self, or since. The
@@ -82,12 +81,10 @@ func (o *ownershipManager) isRelayed(member clustermap.IncarnationID) bool {
 // isCutOffFromGateways breaks a tie between the two halves of a partition. A
 // new term has no heartbeats yet, which is no evidence. A report that this
 // process is unreachable shows a partition that lets requests in and no replies out.
-func (o *ownershipManager) isCutOffFromGateways(current *clustermap.Map) bool {
-	gateways := o.gateways.listGateways(current)
-	if len(gateways) == 0 {
-		return o.runtime.Now()-o.startedAt >= o.gateways.getHeartbeatLifetime(current)
+func (o *ownershipManager) isCutOffFromGateways() bool {
+	gateways := o.gateways.getSummary()
+	if gateways.GatewayCount == 0 {
+		return gateways.Age >= o.options.getHeartbeatLifetime()
 	}
-	return slices.ContainsFunc(gateways, func(gateway controllerrpc.GatewayStatus) bool {
-		return slices.Contains(gateway.Heartbeat.Unreachable, o.self)
-	})
+	return gateways.CountUnreachable(o.self) > 0
 }

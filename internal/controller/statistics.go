@@ -6,14 +6,14 @@ import (
 	"tenure/internal/controller/controllerrpc"
 )
 
-// Statistics is a snapshot of one process's counters. The fields from
-// MemberCount on are gauges of the cluster, and are 0 unless Leading is set.
+// Statistics is a snapshot of one process's counters. The fields from MemberCount on are gauges of
+// the cluster. Those of members and shards are 0 unless Leading is set, and the others unless Planning is.
 type Statistics struct {
-	Leading          bool
-	ElectionCount    uint64
-	CommitCount      uint64
-	SealCount        uint64
-	ReplicaMoveCount uint64
+	Leading, Planning bool
+	ElectionCount     uint64
+	CommitCount       uint64
+	SealCount         uint64
+	ReplicaMoveCount  uint64
 
 	MemberCount            int
 	UnavailableShardCount  int
@@ -42,29 +42,36 @@ func (c *Controller) GetStatistics() Statistics {
 		ElectionCount: c.counters.electionCount.Load(), CommitCount: c.counters.commitCount.Load(),
 		SealCount: c.counters.sealCount.Load(), ReplicaMoveCount: c.counters.replicaMoveCount.Load(),
 	}
-	term := c.term.Load()
-	if term == nil {
-		return statistics
+	if term := c.term.Load(); term != nil {
+		statistics.addOwnership(term.buildStatus())
 	}
-	status := term.buildStatus()
-	volumes := status.Volumes
-	statistics.Leading, statistics.MemberCount = true, len(status.Members)
-	statistics.GatewayCount, statistics.StorageServerCount = len(status.Gateways), len(status.StorageServers)
-	statistics.OpenVolumeCount, statistics.VolumeCount = volumes.OpenCount, volumes.OpenCount+volumes.SealedCount+volumes.CondemnedCount
-	statistics.DegradedVolumeCount, statistics.UnavailableVolumeCount = volumes.DegradedCount, volumes.UnavailableCount
-	statistics.PendingCopyCount, statistics.LostVolumeCount = volumes.PendingCopyCount, volumes.LostCount
-	statistics.UnavailableShardCount = len(status.Shards)
-	statistics.Members, statistics.Limits = status.Members, status.Limits
-	for _, shard := range status.Shards {
-		statistics.HotShardCount += countIf(shard.ExtraWeight > 0)
-	}
-	for _, member := range status.Members {
-		statistics.UnavailableShardCount -= member.ShardCount - member.MovingShardCount
-	}
-	for _, server := range status.StorageServers {
-		if !server.Reachable {
-			statistics.DownStorageServerCount++
-		}
+	if role := c.planning.Load(); role != nil {
+		current, status := c.dependencies.Watcher.GetMap(), new(controllerrpc.Status)
+		role.DescribeStorage(current, status)
+		statistics.addStorage(status)
+		statistics.GatewayCount = len(role.heartbeats.listGateways())
+		statistics.Limits = controllerrpc.MeasureLimits(current, statistics.GatewayCount, c.runtime.GetWallTime().UnixMilli())
 	}
 	return statistics
+}
+
+func (s *Statistics) addOwnership(status *controllerrpc.Status) {
+	s.Leading, s.MemberCount, s.Members, s.UnavailableShardCount = true, len(status.Members), status.Members, len(status.Shards)
+	for _, shard := range status.Shards {
+		s.HotShardCount += countIf(shard.ExtraWeight > 0)
+	}
+	for _, member := range status.Members {
+		s.UnavailableShardCount -= member.ShardCount - member.MovingShardCount
+	}
+}
+
+func (s *Statistics) addStorage(status *controllerrpc.Status) {
+	volumes := status.Volumes
+	s.Planning, s.StorageServerCount = true, len(status.StorageServers)
+	s.OpenVolumeCount, s.VolumeCount = volumes.OpenCount, volumes.OpenCount+volumes.SealedCount+volumes.CondemnedCount
+	s.DegradedVolumeCount, s.UnavailableVolumeCount = volumes.DegradedCount, volumes.UnavailableCount
+	s.PendingCopyCount, s.LostVolumeCount = volumes.PendingCopyCount, volumes.LostCount
+	for _, server := range status.StorageServers {
+		s.DownStorageServerCount += countIf(!server.Reachable)
+	}
 }

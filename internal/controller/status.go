@@ -8,17 +8,27 @@ import (
 	"tenure/internal/controller/controllerrpc"
 )
 
+// buildStatus adds the gateways and the storage to the controller's part of the status.
+func (c *Controller) buildStatus(role *plannerRole) (*controllerrpc.Reply, error) {
+	reply, err := c.callController(controllerrpc.Request{OwnershipStatus: true}, c.options.LeaseDuration)
+	if err != nil {
+		return nil, err
+	}
+	current, status := c.dependencies.Watcher.WaitForVersion(reply.MapVersion, c.options.getCallTimeout()), reply.Status
+	status.Planner, status.Gateways = c.dependencies.Node.Name, role.heartbeats.listGateways()
+	status.Refusals = append(status.Refusals, role.refusals.listRefusals(c.runtime.Now())...)
+	status.Limits = controllerrpc.MeasureLimits(current, len(status.Gateways), c.runtime.GetWallTime().UnixMilli())
+	role.DescribeStorage(current, status)
+	return reply, nil
+}
+
 func (t *term) buildStatus() *controllerrpc.Status {
 	current := t.getMap()
-	status := &controllerrpc.Status{
+	return &controllerrpc.Status{
 		MapVersion: current.Version, ClusterTime: current.ClusterTime, Controller: t.dependencies.Node.Name,
 		LeaseDuration: t.options.LeaseDuration, Members: t.describeMembers(current), Shards: current.Shards,
-		Gateways: t.gateways.listGateways(current),
 		Refusals: t.refusals.listRefusals(t.runtime.Now()), DrainedNames: current.DrainedNames, BucketCount: len(current.Buckets),
 	}
-	status.Limits = controllerrpc.MeasureLimits(current, len(status.Gateways), t.runtime.GetWallTime().UnixMilli())
-	t.storage.DescribeStorage(current, status)
-	return status
 }
 
 func (t *term) describeMembers(current *clustermap.Map) []controllerrpc.MemberStatus {

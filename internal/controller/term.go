@@ -12,9 +12,9 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/controller/controllerrpc"
-	"tenure/internal/controller/planner"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/object"
+	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
 
@@ -64,17 +64,16 @@ type term struct {
 	committed    sched.Condition
 
 	gateways  *gatewayTable
-	announcer announcer
 	refusals  refusalTable
 	ownership *ownershipManager
 	changes   *changeExecutor
-	storage   *planner.Planner
+	// isCutOffFromStorage is that of the Controller.
+	isCutOffFromStorage func(isCutInherited func(rpc.Peer) bool) bool
 
 	// clusterTimeAt is the local time that the map's ClusterTime accounts for. Only the commit goroutine uses it.
 	clusterTimeAt time.Duration
-	// takeoverDeadline is when startPeriodicWork stops waiting for the takeover from members that had failed before the
-	// election. It is 0 once that has run, and in a small cluster. Only the commit goroutine uses it.
-	takeoverDeadline time.Duration
+	// plannedAt is the version of the last map that began the term, applied a plan or changed the storage state (R37). Only the commit goroutine uses it.
+	plannedAt clustermap.Version
 
 	mutex sync.Mutex
 	queue []*submission
@@ -85,9 +84,8 @@ func newTerm(dependencies Dependencies, options *Options, detector *detector, co
 	endpoint, runtime := dependencies.Endpoint, dependencies.Endpoint.Runtime
 	t := &term{
 		dependencies: dependencies, runtime: runtime, options: options, detector: detector, counters: counters, writer: writer, self: self,
-		clusterTimeAt: runtime.Now(), wake: runtime.NewSignal(), gateways: newGatewayTable(endpoint, options),
+		clusterTimeAt: runtime.Now(), wake: runtime.NewSignal(), gateways: newGatewayTable(runtime, options),
 	}
-	t.announcer = announcer{endpoint: endpoint, options: options, gateways: t.gateways}
 	t.ownership = &ownershipManager{
 		maps: t, endpoint: endpoint, runtime: runtime, backend: dependencies.Backend, options: options, logger: dependencies.Logger,
 		logWitnesses: dependencies.LogWitnesses, detector: detector, gateways: t.gateways, sealCount: &counters.sealCount, self: self, startedAt: runtime.Now(),
@@ -97,8 +95,6 @@ func newTerm(dependencies Dependencies, options *Options, detector *detector, co
 		maps: t, endpoint: endpoint, runtime: runtime, watcher: dependencies.Watcher, options: options, logger: dependencies.Logger,
 		committed: &t.committed, deleting: map[clustermap.BucketID]bool{},
 	}
-	t.storage = planner.New(plannerMaps{t}, planner.Dependencies{Endpoint: endpoint, Watcher: dependencies.Watcher, Logger: dependencies.Logger},
-		&options.PlannerOptions, detector.isCongested, &counters.replicaMoveCount)
 	return t
 }
 
@@ -126,18 +122,7 @@ func (t *term) commitFirstMap(known *clustermap.Map) error {
 	}
 	t.ownership.followsResignation = draft.Controller == 0 && t.writer.GetBase().Version > 0 || t.detector.getHealth(draft.Controller).isPartitioned()
 	draft.Controller = t.self
-	hasFailed := func(member clustermap.Member) bool { return t.detector.getHealth(member.Incarnation).isFailed() }
-	if len(draft.Members)+len(draft.StorageServers) > controllerrpc.MaxFanOut && slices.ContainsFunc(draft.Members, hasFailed) {
-		t.takeoverDeadline = t.runtime.Now() + t.options.getCallTimeout()
-	}
 	return t.commitDraft(draft)
-}
-
-// isTakingOver reports whether this process still has to seal a member or to open a shard.
-func (t *term) isTakingOver() bool {
-	return len(t.ownership.sealing) > 0 || slices.ContainsFunc(t.getMap().Shards, func(shard clustermap.Shard) bool {
-		return shard.Owner == t.self && shard.Source.Kind != clustermap.SourceOpened
-	})
 }
 
 // getMap returns the last map that this term has published.
@@ -147,9 +132,7 @@ func (t *term) getMap() *clustermap.Map { return t.published.Load() }
 func (t *term) runUntilEnd(parent context.Context) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	if t.takeoverDeadline == 0 {
-		t.startPeriodicWork(ctx)
-	}
+	t.startPeriodicWork(ctx)
 	for _, member := range t.getMap().Members {
 		if member.Name == t.dependencies.Node.Name && member.Incarnation != t.self {
 			t.ownership.startSeal(member, "a new incarnation has the same name")
@@ -158,21 +141,14 @@ func (t *term) runUntilEnd(parent context.Context) error {
 	var err error
 	for err == nil {
 		if err = ctx.Err(); err == nil {
-			err = t.commitRound(ctx)
+			err = t.commitRound()
 		}
 	}
 	t.finishSubmissions(t.takeQueue(true), controllerrpc.ErrNotController)
 	return err
 }
 
-// startPeriodicWork announces the term and starts its polls. In a large cluster, that causes hundreds of messages at once, and
-// each of the sequential calls of a takeover would wait behind them. See journal/takeover-after-election.md.
 func (t *term) startPeriodicWork(ctx context.Context) {
-	if t.takeoverDeadline != 0 && t.announcer.previous == nil {
-		t.announcer.announceMap(t.getMap())
-	}
-	t.takeoverDeadline = 0
-	t.runtime.Go(func() { t.storage.RunRounds(ctx) })
 	sched.RunPeriodically(ctx, t.runtime, t.options.MaintenanceInterval, t.deleteGarbage)
 	t.startLogCollection(ctx)
 	(&weightManager{maps: t, endpoint: t.dependencies.Endpoint, options: t.options}).startPolls(ctx)
@@ -193,7 +169,7 @@ func (t *term) takeQueue(end bool) []*submission {
 }
 
 // commitRound commits one map if any is needed, and then waits for more work.
-func (t *term) commitRound(ctx context.Context) error {
+func (t *term) commitRound() error {
 	if t.detector.getSelf() != t.self {
 		return errSelfFenced
 	}
@@ -235,9 +211,6 @@ func (t *term) commitRound(ctx context.Context) error {
 		}
 	}
 	t.changes.startBucketDeletions()
-	if t.takeoverDeadline != 0 && (!t.isTakingOver() || t.runtime.Now() >= t.takeoverDeadline) {
-		t.startPeriodicWork(ctx)
-	}
 	t.waitForNextRound(needed)
 	return nil
 }
@@ -249,9 +222,6 @@ func (t *term) waitForNextRound(hasCommitted bool) {
 	timeout := t.options.getTickInterval()
 	if remaining := t.ownership.assignAt - t.runtime.Now(); remaining > -minCommitInterval*2 {
 		timeout = min(timeout, max(remaining, minCommitInterval))
-	}
-	if t.takeoverDeadline != 0 {
-		timeout = min(timeout, max(t.takeoverDeadline-t.runtime.Now(), minCommitInterval))
 	}
 	t.wake.Wait(timeout)
 }
@@ -293,15 +263,14 @@ func (t *term) commitDraft(draft *clustermap.Draft) error {
 	if err := t.writer.Commit(next); err != nil {
 		return err
 	}
-	isAnnouncementDeferred := t.getMap() == nil && t.takeoverDeadline != 0
+	if t.getMap() == nil || draft.IsStorageChanged() {
+		t.plannedAt = next.Version
+	}
 	t.discountCommitDelay(next)
 	t.published.Store(next)
 	t.counters.commitCount.Add(1)
 	t.committed.Broadcast()
-	if draft.IsChanged() && !isAnnouncementDeferred {
-		t.announcer.announceMap(next)
-		t.storage.WakeRounds()
-	}
+	t.announceMap(next)
 	return nil
 }
 
@@ -344,14 +313,11 @@ func (t *term) handleRequest(request *controllerrpc.Request) (reply *controllerr
 		reply, err = t.ownership.handleMemberReport(request.Member)
 		t.refusals.recordResult(request.Member.Node, err, t.runtime.Now())
 		return reply, err
-	case request.Gateway != nil:
-		reply, err = t.gateways.handleHeartbeat(t.getMap(), request.Gateway)
-		t.refusals.recordResult(request.Gateway.Node, err, t.runtime.Now())
-		return reply, err
-	case request.Storage != nil:
-		reply, err = t.storage.HandleRegistration(request.Storage)
-		t.refusals.recordResult(request.Storage.Node, err, t.runtime.Now())
-		return reply, err
+	case request.Plan != nil:
+		return t.handlePlan(request.Plan)
+	case request.Gateways != nil:
+		t.gateways.recordSummary(t.getMap(), request.Gateways)
+		return &controllerrpc.Reply{MapVersion: t.getMap().Version}, nil
 	case request.Change != nil:
 		if reply, err = t.changes.handleChange(request.Change); err == nil {
 			err = t.protectChange()
@@ -359,8 +325,9 @@ func (t *term) handleRequest(request *controllerrpc.Request) (reply *controllerr
 		return reply, err
 	case request.Placeholder != "":
 		return t.changes.handlePlaceholder(request.Placeholder)
-	case request.Status:
-		return &controllerrpc.Reply{MapVersion: t.getMap().Version, Status: t.buildStatus()}, nil
+	case request.OwnershipStatus:
+		status := t.buildStatus()
+		return &controllerrpc.Reply{MapVersion: status.MapVersion, Status: status}, nil
 	}
 	return nil, fmt.Errorf("%w: it holds no known operation", controllerrpc.ErrInvalidRequest)
 }

@@ -9,7 +9,6 @@ import (
 	"os/user"
 	"slices"
 	"strconv"
-	"time"
 
 	"tenure/internal/backend"
 	backendclient "tenure/internal/backend/client"
@@ -104,9 +103,6 @@ func (c *Connection) Close() {
 
 func buildOptions(settings *config.Config, self config.Node) role.Options {
 	options := role.GetDefaultOptions()
-	// Until the backend is up, every process retries its first read of the map against the same three servers.
-	const startupIntervalPerNode = 5 * time.Millisecond
-	options.Watcher.StartupInterval = max(options.Watcher.StartupInterval, time.Duration(len(settings.Nodes))*startupIntervalPerNode)
 	options.SetLeaseDuration(settings.Cluster.LeaseDuration.GetValue())
 	options.SetRetryWindow(settings.Cluster.RetryWindow.GetValue())
 	options.Metadata.RequestAgeLimit = settings.Cluster.RequestAgeLimit.GetValue()

@@ -111,24 +111,24 @@ func (m *metadataService) collectMetrics(sample *telemetry.Sample) {
 	sample.AddCounter("collector_expired_total", "Entries that were removed one by one, such as aborted uploads.", float64(collection.ExpiredCount))
 	sample.AddCounter("collector_removed_volumes_total", "Volumes whose space was reclaimed.", float64(collection.RemovedVolumeCount))
 	sample.AddCounter("collector_failures_total", "Scans, relocations and expirations that failed and will be repeated.", float64(collection.FailureCount))
-	sample.AddGauge("collector_stored_bytes", "Size of one copy of all volumes. Only the controller reports it.", float64(collection.StoredBytes))
-	sample.AddGauge("collector_live_bytes", "Referenced part of the stored bytes. Only the controller reports it.", float64(collection.LiveBytes))
-	sample.AddGauge("collector_removal_lag_seconds", "Longest wait of a condemned volume, or for the overdue counts of a shard, under all controllers. Only the controller reports it.", collection.RemovalLag.Seconds())
+	sample.AddGauge("collector_stored_bytes", "Size of one copy of all volumes. Only the planner reports it.", float64(collection.StoredBytes))
+	sample.AddGauge("collector_live_bytes", "Referenced part of the stored bytes. Only the planner reports it.", float64(collection.LiveBytes))
+	sample.AddGauge("collector_removal_lag_seconds", "Longest wait of a condemned volume, or for the overdue counts of a shard, under all controllers. Only the planner reports it.", collection.RemovalLag.Seconds())
 	collectBucketMetrics(sample, m.Collector.GetUsage())
 	if current := m.Watcher.GetMap(); current != nil {
 		collectMapMetrics(sample, current)
 	}
 	statistics := m.Controller.GetStatistics()
 	collectControllerMetrics(sample, statistics)
-	if layout, _ := m.BackendClient.GetDirectory().GetPlacement(); statistics.Leading {
+	if layout, _ := m.BackendClient.GetDirectory().GetPlacement(); statistics.Planning {
 		for _, limit := range admin.ListLimits(statistics.Limits, layout) {
-			sample.AddGauge("limit_used", "Use of each limit of the cluster. Only the controller reports it.", float64(limit.Used), "limit", limit.Name)
+			sample.AddGauge("limit_used", "Use of each limit of the cluster. Only the planner reports it.", float64(limit.Used), "limit", limit.Name)
 			sample.AddGauge("limit_maximum", "Value at which the limit is reached.", float64(limit.Maximum), "limit", limit.Name)
 		}
 	}
 }
 
-// collectBucketMetrics adds nothing except on the controller, for an authenticated scrape, while every shard is counted.
+// collectBucketMetrics adds nothing except on the planner, for an authenticated scrape, while every shard is counted.
 func collectBucketMetrics(sample *telemetry.Sample, usage *collector.Usage) {
 	if !sample.IsAuthenticated || !usage.IsComplete {
 		return
@@ -196,7 +196,7 @@ func (b *backendService) collectMetrics(sample *telemetry.Sample) {
 	sample.AddCounter("backend_refused_writes_total", "Writes refused because the disk or a queue was full.", float64(server.RefusedWriteCount))
 }
 
-// collectControllerMetrics adds gauges that are 0 except on the controller, so queries take their maximum.
+// collectControllerMetrics adds gauges that are 0 except on the controller or the planner, so queries take their maximum.
 func collectControllerMetrics(sample *telemetry.Sample, statistics controller.Statistics) {
 	sample.AddFlag("controller_leading", "Whether the server is the controller.", statistics.Leading)
 	sample.AddCounter("controller_elections_total", "Elections that the server won.", float64(statistics.ElectionCount))

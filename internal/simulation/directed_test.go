@@ -222,6 +222,7 @@ func TestCorruptRecordDoesNotBlockRepair(t *testing.T) {
 			if isLive {
 				restart() // Its replica, the only valid one, must not have been dropped.
 			}
+			c.lossyStorageNode = servers[0] // A read may precede the repair of its record, which checkKey requires.
 			require.NoError(t, c.waitForSuccess("the repair of the corrupt object", func() error { return writer.checkKey(keys[0]) }))
 			require.NoError(t, c.waitForCollection())
 		}))

@@ -187,6 +187,7 @@ func (w *recordWriter) finishWrites(v *volume, writes []write, err error) {
 			w.table.space, err = diskSpace{capacityBytes: w.table.space.capacityBytes}, fmt.Errorf("%w: %w", storagerpc.ErrDiskFull, err)
 		}
 	}
+	previousBytes := v.usedBytes
 	for _, finished := range writes {
 		if finished.isAppend() {
 			v.pendingAppendCount--
@@ -195,6 +196,9 @@ func (w *recordWriter) finishWrites(v *volume, writes []write, err error) {
 		if err == nil {
 			v.usedBytes += v.stored.Add(finished.address.GetRange(int64(len(finished.records)/record.Size))) * record.Size
 		}
+	}
+	if v.isOpenInMap() && (!v.acceptsAppends() || previousBytes < v.entry.CapacityBytes && v.usedBytes >= v.entry.CapacityBytes) {
+		w.table.recordStatusChange()
 	}
 	if !v.acceptsAppends() && v.pendingAppendCount == 0 {
 		w.table.volumeChanged.Broadcast()

@@ -1,21 +1,38 @@
 package storage
 
-import "tenure/internal/storage/storagerpc"
+import (
+	"time"
+
+	"tenure/internal/storage/storagerpc"
+)
 
 func (s *Server) handleGetStatus(request *storagerpc.StatusRequest, respond func(*storagerpc.Status, error)) {
 	status := s.GetStatus(request.AllVolumes)
 	if status.MapVersion < request.MapVersion {
-		s.dependencies.Watcher.RequestRefresh()
+		s.dependencies.Watcher.WaitForVersion(request.MapVersion, 0)
 	}
 	respond(&status, nil)
+}
+
+// WaitForStatusChange returns after timeout, or once the planner has something to act on since the previous call:
+// the server has become ready, an open volume refuses appends, or a copy or a repair has ended.
+func (s *Server) WaitForStatusChange(timeout time.Duration) {
+	s.table.statusChanged.WaitUntil(s.runtime, timeout, func() bool {
+		s.table.mutex.Lock()
+		defer s.table.mutex.Unlock()
+		isChanged := s.table.isStatusChanged
+		s.table.isStatusChanged = false
+		return isChanged
+	})
 }
 
 // GetStatus returns what storagerpc.GetStatus reports.
 func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
+	s.table.statusCount++
 	status := storagerpc.Status{
-		BootID: s.dependencies.BootID, Ready: s.table.clusterMap != nil, MapVersion: s.table.getMapVersion(),
+		BootID: s.dependencies.BootID, Sequence: s.table.statusCount, Ready: s.table.clusterMap != nil, MapVersion: s.table.getMapVersion(),
 		CapacityBytes: s.table.space.capacityBytes, FreeBytes: s.table.space.freeBytes, HeadroomBytes: s.table.space.headroomBytes, ScrubPeriod: s.options.ScrubPeriod,
 		RepairHeadroomBytes: s.table.space.getRepairHeadroomBytes(), RefillBytes: s.table.space.refillBytes,
 	}
@@ -46,6 +63,8 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 				HasLostRecords:     len(v.lost) > 0 && !v.entry.Lost,
 				Unrepairable:       v.hasLocalFault && (!v.isCaughtUp() || isDamaged),
 				IncompleteFor:      v.incompleteFor,
+				IsCopying:          !v.listed && v.taskRunning,
+				ExpectedBytes:      v.expectedBytes,
 			})
 		}
 	}

@@ -29,6 +29,8 @@ type replicaTable struct {
 	maintenanceWake sched.Signal
 	// volumeChanged is broadcast when a sealed replica becomes idle, and when a task ends.
 	volumeChanged sched.Condition
+	// statusChanged is broadcast when isStatusChanged is set.
+	statusChanged sched.Condition
 
 	mutex sync.Mutex
 	// hasListedVolumes is set once volumes includes those on the disk. No map is applied earlier.
@@ -38,6 +40,9 @@ type replicaTable struct {
 	volumes    []*volume // Sorted by ID.
 	space      diskSpace
 	statistics Statistics
+	// statusCount counts the statuses that were built. isStatusChanged is set by an event for which the planner waits.
+	statusCount     uint64
+	isStatusChanged bool
 	// mapAppliedAt is the Runtime.Now at which clusterMap was applied.
 	mapAppliedAt time.Duration
 	// scheduled lists the replicas that have changed since the last round of maintenance. nextScanAt is when a round looks at all.
@@ -78,6 +83,11 @@ func (t *replicaTable) getMapVersion() clustermap.Version {
 	return t.clusterMap.Version
 }
 
+func (t *replicaTable) recordStatusChange() {
+	t.isStatusChanged = true
+	t.statusChanged.Broadcast()
+}
+
 func (t *replicaTable) searchVolumes(id clustermap.VolumeID) (int, bool) {
 	return slices.BinarySearchFunc(t.volumes, id, func(v *volume, id clustermap.VolumeID) int { return cmp.Compare(v.id, id) })
 }
@@ -110,6 +120,7 @@ func (t *replicaTable) updateVolumes(next *clustermap.Map) {
 	if t.clusterMap != nil {
 		previous, firstNewVolumeID = t.clusterMap.Volumes, max(firstNewVolumeID, t.clusterMap.NextVolumeID)
 	} else {
+		t.recordStatusChange()
 		t.nextScanAt = now // The scan reserves the space that the replicas have to fetch.
 	}
 	t.awaitMissedRenewals(next, now)

@@ -64,6 +64,7 @@ type taskRunner struct {
 
 // startTask requires r.table.mutex.
 func (r *taskRunner) startTask(v *volume, started task) {
+	wasIncomplete := !v.isCaughtUp() || v.isDamaged()
 	v.taskRunning = true
 	r.taskCounts[started.pool]++
 	r.runtime.Go(func() {
@@ -83,7 +84,9 @@ func (r *taskRunner) startTask(v *volume, started task) {
 			}
 			r.logger.Log(r.ctx, level, "volume task failed", "task", started.name, "volume", v.id, "failure_count", v.failureCount, "error", err)
 		}
-		r.table.volumeChanged.Broadcast()
+		if r.table.volumeChanged.Broadcast(); !v.listed || wasIncomplete {
+			r.table.recordStatusChange()
+		}
 		r.table.scheduleMaintenance(v)
 	})
 }

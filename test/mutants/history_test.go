@@ -18,7 +18,7 @@ func init() {
 			setTest("internal/controller", diskTest),
 		newMutant(32, "an owner executes a request from another history", "metadata/dispatch.go", "request.Owner != 0 && ", "false && ").
 			setTest("internal/controller", requestTest),
-		newMutant(32, "the controller executes a request from another history", "controller/controller.go", "request.Controller == 0 || ", "true || ").
+		newMutant(32, "the controller executes a request from another history", "controller/controller.go", "request.Recipient == 0 || ", "true || ").
 			setTest("internal/controller", requestTest),
 		newMutant(32, "two rolled-back storage disks join", "controller/planner/registration.go", "if !claim.IsRolledBack {", "if true {").
 			setTest("internal/controller", rollbackTest),

@@ -1,15 +1,42 @@
 package mapstore
 
 import (
+	"time"
+
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:replace clustermap.Version with:uint64
 //msgp:limit arrays:1024
 
-// relayRead is answered by every metadata server.
-var relayRead = rpc.NewMethod[readRequest, readReply]("mapstore.relay_read", rpc.LaneInteractive)
+// Every metadata server answers relayRead and followMaps, and every gateway and storage server pushMaps.
+var (
+	relayRead  = rpc.NewMethod[readRequest, readReply]("mapstore.relay_read", rpc.LaneInteractive)
+	followMaps = rpc.NewMethod[followRequest, followReply]("mapstore.follow_maps", rpc.LaneInteractive)
+	pushMaps   = rpc.NewMethod[mapUpdate, rpc.Empty]("mapstore.push_maps", rpc.LaneInteractive)
+)
+
+// followRequest asks for the maps after KnownVersion, and subscribes Follower to later ones for a poll interval.
+type followRequest struct {
+	Follower     clustermap.Node
+	KnownVersion clustermap.Version
+	// AwaitedVersion is 0, or that of a published map, which the receiver reads if it lacks it.
+	AwaitedVersion clustermap.Version
+}
+
+type followReply struct {
+	Update mapUpdate
+	// ReadAge is the time from the start of the sender's latest read of the backend to the arrival of the request, or 0 if that is negative.
+	ReadAge time.Duration
+}
+
+// mapUpdate has the deltas that lead to the published map at Position, if the sender has them and the receiver needs any.
+type mapUpdate struct {
+	Position clustermap.Position
+	Deltas   clustermap.Deltas
+}
 
 // readRequest is a read of the map's partition: a get of Key if that is set, and otherwise a list.
 type readRequest struct {

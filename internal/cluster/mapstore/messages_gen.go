@@ -3,6 +3,8 @@
 package mapstore
 
 import (
+	"tenure/internal/cluster/clustermap"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -96,6 +98,261 @@ func (z *Recovery) Msgsize() (s int) {
 	for za0001 := range z.StorageNames {
 		s += msgp.StringPrefixSize + len(z.StorageNames[za0001])
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *followReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Update"
+	o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x64, 0x61, 0x74, 0x65)
+	// map header, size 2
+	// string "Position"
+	o = append(o, 0x82, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.Update.Position.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Update", "Position")
+		return
+	}
+	// string "Deltas"
+	o = append(o, 0xa6, 0x44, 0x65, 0x6c, 0x74, 0x61, 0x73)
+	o, err = z.Update.Deltas.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Update", "Deltas")
+		return
+	}
+	// string "ReadAge"
+	o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x64, 0x41, 0x67, 0x65)
+	o = msgp.AppendDuration(o, z.ReadAge)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *followReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Update":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Update")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Update")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Position":
+					bts, err = z.Update.Position.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Update", "Position")
+						return
+					}
+				case "Deltas":
+					bts, err = z.Update.Deltas.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Update", "Deltas")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Update")
+						return
+					}
+				}
+			}
+		case "ReadAge":
+			z.ReadAge, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReadAge")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *followReply) Msgsize() (s int) {
+	s = 1 + 7 + 1 + 9 + z.Update.Position.Msgsize() + 7 + z.Update.Deltas.Msgsize() + 8 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *followRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Follower"
+	o = append(o, 0x83, 0xa8, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x65, 0x72)
+	o, err = z.Follower.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Follower")
+		return
+	}
+	// string "KnownVersion"
+	o = append(o, 0xac, 0x4b, 0x6e, 0x6f, 0x77, 0x6e, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.KnownVersion))
+	// string "AwaitedVersion"
+	o = append(o, 0xae, 0x41, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.AwaitedVersion))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *followRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Follower":
+			bts, err = z.Follower.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Follower")
+				return
+			}
+		case "KnownVersion":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KnownVersion")
+					return
+				}
+				z.KnownVersion = clustermap.Version(zb0002)
+			}
+		case "AwaitedVersion":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AwaitedVersion")
+					return
+				}
+				z.AwaitedVersion = clustermap.Version(zb0003)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *followRequest) Msgsize() (s int) {
+	s = 1 + 9 + z.Follower.Msgsize() + 13 + msgp.Uint64Size + 15 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *mapUpdate) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Position"
+	o = append(o, 0x82, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.Position.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	// string "Deltas"
+	o = append(o, 0xa6, 0x44, 0x65, 0x6c, 0x74, 0x61, 0x73)
+	o, err = z.Deltas.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Deltas")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *mapUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Position":
+			bts, err = z.Position.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+		case "Deltas":
+			bts, err = z.Deltas.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deltas")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *mapUpdate) Msgsize() (s int) {
+	s = 1 + 9 + z.Position.Msgsize() + 7 + z.Deltas.Msgsize()
 	return
 }
 

@@ -1,7 +1,6 @@
 package mapstore
 
 import (
-	"context"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -17,20 +16,6 @@ const (
 	relayCount   = 2
 	relayTimeout = time.Second
 )
-
-// NewRelayingWatcher returns a Watcher that reads through metadata servers while
-// its own backend calls fail. A relay executes the same call on the backend, and
-// starts it after the request arrived, so Refresh keeps its guarantee (R13).
-func NewRelayingWatcher(ctx context.Context, endpoint rpc.Endpoint, store backend.Backend, options Options, logger *slog.Logger) *Watcher {
-	watcher := newWatcher(endpoint.Runtime, options, logger)
-	watcher.startReads(ctx, &relayingStore{Backend: store, endpoint: endpoint.WithRelays(clustermap.ListRelays(watcher)), watcher: watcher, logger: logger})
-	return watcher
-}
-
-// HandleRelayedReads executes on store the reads that relaying watchers send to endpoint.
-func HandleRelayedReads(endpoint rpc.Endpoint, store backend.Backend) {
-	relayRead.Handle(endpoint, func(request *readRequest) (*readReply, error) { return executeRead(store, request) })
-}
 
 func executeRead(store backend.Backend, request *readRequest) (reply *readReply, err error) {
 	reply = new(readReply)

@@ -136,9 +136,9 @@ func findPresentKey(store backend.Backend, prefix, after string, read func(key s
 	}
 }
 
-// resolveRecord returns the map that record leads to. known is a published map
+// resolveRecord returns the map that record leads to, and the deltas that it has read. known is a published map
 // (or the map at version 0) whose version is not above the record's.
-func resolveRecord(runtime sched.Runtime, store backend.Backend, known *clustermap.Map, record clustermap.Deltas) (*clustermap.Map, error) {
+func resolveRecord(runtime sched.Runtime, store backend.Backend, known *clustermap.Map, record clustermap.Deltas) (*clustermap.Map, clustermap.Deltas, error) {
 	target := record[len(record)-1].Version
 	// Records are collected only up to an older snapshot than the newest, so a short chain is intact.
 	if target-known.Version > snapshotInterval {
@@ -155,7 +155,7 @@ func resolveRecord(runtime sched.Runtime, store backend.Backend, known *clusterm
 			return err
 		})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	records := []clustermap.Deltas{record}
@@ -169,46 +169,54 @@ func resolveRecord(runtime sched.Runtime, store backend.Backend, known *clusterm
 		})
 		for index := 0; index < count; index = int(highest - base) {
 			if errs[index] != nil {
-				return nil, errs[index]
+				return nil, nil, errs[index]
 			}
 			records, base = append(records, parents[index]), parents[index][0].GetBaseVersion()
 		}
 	}
 	slices.Reverse(records)
-	return known.ApplyDeltas(slices.Concat(records...))
+	deltas := slices.Concat(records...)
+	resolved, err := known.ApplyDeltas(deltas)
+	return resolved, deltas, err
 }
 
 // LoadMap returns a map at least as new as every map that was published before the call, reading only what known lacks.
 // known may be nil. It returns ErrNoMap if there is none, and clustermap.ErrOtherHistory if the backend has a map that contradicts known (R32).
-func LoadMap(runtime sched.Runtime, store backend.Backend, known *clustermap.Map) (loaded *clustermap.Map, err error) {
+func LoadMap(runtime sched.Runtime, store backend.Backend, known *clustermap.Map) (*clustermap.Map, error) {
+	loaded, _, err := loadMapWithDeltas(runtime, store, known)
+	return loaded, err
+}
+
+// loadMapWithDeltas is LoadMap, and also returns the deltas that it has read, which end at loaded.
+func loadMapWithDeltas(runtime sched.Runtime, store backend.Backend, known *clustermap.Map) (loaded *clustermap.Map, deltas clustermap.Deltas, err error) {
 	if known == nil {
 		known = new(clustermap.Map)
 	}
 	// Compact can delete what a slow reader needs. The next attempt starts from the snapshot that replaced it.
 	for range loadAttemptCount {
-		if loaded, err = loadNewestMap(runtime, store, known); !errors.Is(err, backend.ErrMissing) {
+		if loaded, deltas, err = loadNewestMap(runtime, store, known); !errors.Is(err, backend.ErrMissing) {
 			break
 		}
 	}
-	return loaded, err
+	return loaded, deltas, err
 }
 
-func loadNewestMap(runtime sched.Runtime, store backend.Backend, known *clustermap.Map) (*clustermap.Map, error) {
+func loadNewestMap(runtime sched.Runtime, store backend.Backend, known *clustermap.Map) (*clustermap.Map, clustermap.Deltas, error) {
 	record, err := readNewestRecord(store, known.Version)
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, nil, err
 	case record != nil && record[len(record)-1].Version > known.Version:
 		return resolveRecord(runtime, store, known, record)
 	case record != nil:
 		// A lower version proves nothing, since the put of known may be in progress. Another term at that version does.
 		if err := known.CheckIncludes(record[len(record)-1].GetPosition()); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	case known.Version == 0:
-		return nil, ErrNoMap
+		return nil, nil, ErrNoMap
 	}
-	return known, nil
+	return known, nil, nil
 }
 
 // readNewestRecord returns the record of the newest published map, or nil if there is none or it has knownVersion.

@@ -1,10 +1,12 @@
 package mapstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,12 +16,12 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-// refreshIntervalPerServer paces RequestRefresh. When the controller or an owner fails, every process
-// calls that until the next map, and reads from the three backend servers that the election needs.
-const refreshIntervalPerServer = time.Millisecond
-
-// refreshPauseFactor paces it too, as a multiple of the duration of the previous read. So slow backend servers get fewer such reads.
-const refreshPauseFactor = 4
+const (
+	// refreshPauseFactor paces RequestRefresh, as a multiple of the duration of the previous read. So slow backend servers get fewer such reads.
+	refreshPauseFactor = 4
+	// Until the first map is known, reads are 1/startupPauseDivisor of the time since the start apart.
+	startupPauseDivisor = 8
+)
 
 // refreshTimeout limits a Refresh call.
 const refreshTimeout = 5 * time.Second
@@ -28,24 +30,24 @@ const refreshTimeout = 5 * time.Second
 type Options struct {
 	// PollInterval is the longest time between two reads of the newest version.
 	PollInterval time.Duration
-	// MinimumInterval is the shortest time between two reads that no Refresh call waits for.
+	// MinimumInterval is the shortest time between two reads of a version that is known to exist.
 	MinimumInterval time.Duration
-	// StartupInterval replaces PollInterval until the first map is known.
-	StartupInterval time.Duration
+	// SuspicionInterval is the shortest time between two reads for RequestRefresh, or for the first map.
+	SuspicionInterval time.Duration
 	// MaxStaleness is the time since the last successful read after which a failed read makes CheckFreshness fail.
 	MaxStaleness time.Duration
 	// Exit, if set, is called with clustermap.ErrOtherHistory once the backend has a map that contradicts the known one (R32). It does not block.
 	Exit func(reason error)
 	// CheckFirstMap, if set, must succeed before the Watcher has any map. It may block.
 	CheckFirstMap func(loaded *clustermap.Map) error
-	// PrepareMap, if set, runs before next replaces known. It may block for a bounded time, and must not wait for a map.
+	// PrepareMap, if set, runs before next, from the backend, replaces known. It may block for a bounded time, and must not wait for a map.
 	PrepareMap func(known, next *clustermap.Map)
 }
 
 // GetDefaultOptions returns the default Options.
 func GetDefaultOptions() Options {
 	return Options{
-		PollInterval: time.Second, MinimumInterval: 20 * time.Millisecond, StartupInterval: 100 * time.Millisecond,
+		PollInterval: time.Second, MinimumInterval: 20 * time.Millisecond, SuspicionInterval: 100 * time.Millisecond,
 		MaxStaleness: 5 * time.Second,
 	}
 }
@@ -57,20 +59,22 @@ type Statistics struct {
 	FailedReadCount uint64
 }
 
-// Watcher implements clustermap.Watcher on the backend. One goroutine performs all reads.
+// Watcher implements clustermap.Watcher on the backend. One goroutine performs all reads of that.
 type Watcher struct {
 	runtime sched.Runtime
 	store   backend.Backend
 	options Options
 	logger  *slog.Logger
 
-	current   atomic.Pointer[clustermap.Map]
-	requested atomic.Bool // A background read is requested.
-	awaited   atomic.Bool // A caller waits for a version that is known to exist.
-	// readAt is the start of the latest successful read.
-	readAt   atomic.Int64
-	wake     sched.Signal
-	progress sched.Condition
+	// adoptionMutex orders the changes of current, and the calls of the listeners. It precedes mutex.
+	adoptionMutex sync.Mutex
+	current       atomic.Pointer[clustermap.Map]
+	history       atomic.Pointer[deltaHistory]
+	// readAt is a time at which current included every published map.
+	readAt atomic.Int64
+	// readDemand is for reads of the backend. callerDemand is the same, unless a follower serves it.
+	readDemand, callerDemand *refreshDemand
+	progress                 sched.Condition
 
 	mutex         sync.Mutex
 	listeners     []func()
@@ -91,82 +95,118 @@ func NewWatcher(ctx context.Context, runtime sched.Runtime, store backend.Backen
 }
 
 func newWatcher(runtime sched.Runtime, options Options, logger *slog.Logger) *Watcher {
-	return &Watcher{runtime: runtime, options: options, logger: logger, wake: runtime.NewSignal()}
+	demand := newRefreshDemand(runtime)
+	return &Watcher{runtime: runtime, options: options, logger: logger, readDemand: demand, callerDemand: demand}
 }
 
 func (w *Watcher) startReads(ctx context.Context, store backend.Backend) {
 	w.store = store
 	w.runtime.Go(func() {
-		for ctx.Err() == nil {
+		for createdAt := w.runtime.Now(); ctx.Err() == nil; {
 			startedAt := w.runtime.Now()
 			w.readNewestMap()
-			w.waitForNextRead(w.runtime.Now() - startedAt)
+			for endedAt := w.runtime.Now(); ctx.Err() == nil; {
+				interval := w.getReadInterval(endedAt-startedAt, endedAt-createdAt)
+				if interval <= w.runtime.Now()-endedAt {
+					break
+				}
+				w.readDemand.wake.Wait(min(interval-(w.runtime.Now()-endedAt), refreshTimeout))
+			}
 		}
 	})
 }
 
-func (w *Watcher) waitForNextRead(readDuration time.Duration) {
-	start := w.runtime.Now()
-	for {
-		w.mutex.Lock()
-		required, failing := w.requiredCount > w.startedCount, w.lastError != nil
-		w.mutex.Unlock()
-		interval := w.options.PollInterval
-		switch {
-		case required && !failing:
-			return
-		case required || w.requested.Load() && !failing:
-			interval = w.options.MinimumInterval
-		case w.GetMap() == nil:
-			interval = w.options.StartupInterval
-		case w.requested.Load():
-			interval = min(w.options.StartupInterval, interval)
-		}
-		if current := w.GetMap(); current != nil && !required && !w.awaited.Load() {
-			pause := max(time.Duration(len(current.Members)+len(current.StorageServers))*refreshIntervalPerServer, refreshPauseFactor*readDuration)
-			interval = max(interval, min(pause, w.options.PollInterval))
-		}
-		remaining := interval - (w.runtime.Now() - start)
-		if remaining <= 0 {
-			return
-		}
-		w.wake.Wait(remaining)
+// getReadInterval returns the pause after a read that took readDuration, and ended age after the Watcher's start.
+func (w *Watcher) getReadInterval(readDuration, age time.Duration) time.Duration {
+	w.mutex.Lock()
+	isRequired, isFailing := w.requiredCount > w.startedCount, w.lastError != nil
+	w.mutex.Unlock()
+	current, options := w.GetMap(), &w.options
+	pause := max(options.SuspicionInterval, refreshPauseFactor*readDuration)
+	switch isAwaited := current != nil && w.readDemand.getAwaitedVersion() > current.Version; {
+	case isRequired && !isFailing:
+		return 0
+	case isRequired || isAwaited && !isFailing:
+		return options.MinimumInterval
+	case current == nil:
+		return min(max(pause, age/startupPauseDivisor), options.PollInterval)
+	case isAwaited:
+		return options.SuspicionInterval
+	case w.readDemand.isRequested.Load():
+		return min(pause, options.PollInterval)
+	case w.callerDemand != w.readDemand:
+		return math.MaxInt64
 	}
+	return options.PollInterval
 }
 
 func (w *Watcher) readNewestMap() {
-	w.requested.Store(false)
-	w.awaited.Store(false)
+	w.readDemand.takeDemand()
 	w.mutex.Lock()
 	w.startedCount++
 	w.mutex.Unlock()
 	known, startedAt := w.GetMap(), w.runtime.Now()
-	loaded, err := LoadMap(w.runtime, w.store, known)
+	loaded, deltas, err := loadMapWithDeltas(w.runtime, w.store, known)
 	if err == nil && known == nil && w.options.CheckFirstMap != nil {
 		if err := w.options.CheckFirstMap(loaded); err != nil {
 			w.finishRead(nil, err)
 			return
 		}
 	}
-	if errors.Is(err, clustermap.ErrOtherHistory) && w.options.Exit != nil {
-		w.options.Exit(fmt.Errorf("%w; start this node again", err))
-	}
 	if err == nil && known != nil && loaded != known && w.options.PrepareMap != nil {
 		w.options.PrepareMap(known, loaded)
 	}
 	if err == nil {
-		w.current.Store(loaded)
-		w.readAt.Store(int64(startedAt))
+		err = w.adoptMap(loaded, deltas, startedAt)
 	}
-	if err == nil && loaded != known {
-		w.mutex.Lock()
-		listeners := w.listeners
-		w.mutex.Unlock()
-		for _, listener := range listeners {
-			listener()
-		}
+	if errors.Is(err, clustermap.ErrOtherHistory) && w.options.Exit != nil {
+		w.options.Exit(fmt.Errorf("%w; start this node again", err))
 	}
 	w.finishRead(known, err)
+}
+
+// adoptMap makes loaded, which a read from startedAt on has returned, the current map, unless a push has overtaken it.
+func (w *Watcher) adoptMap(loaded *clustermap.Map, deltas clustermap.Deltas, startedAt time.Duration) error {
+	w.adoptionMutex.Lock()
+	defer w.adoptionMutex.Unlock()
+	current := cmp.Or(w.GetMap(), new(clustermap.Map))
+	older, newer := current, loaded
+	if loaded.Version <= current.Version {
+		older, newer = loaded, current
+	}
+	if err := newer.CheckIncludes(older.GetPosition()); err != nil {
+		return err
+	}
+	w.storeMap(newer, deltas, startedAt)
+	return nil
+}
+
+// storeMap makes next, which results from deltas, the current map. It included every published map at readAt. It requires w.adoptionMutex.
+func (w *Watcher) storeMap(next *clustermap.Map, deltas clustermap.Deltas, readAt time.Duration) {
+	isNew := next != w.GetMap()
+	if isNew {
+		w.history.Store(w.history.Load().extendHistory(next, deltas))
+		w.current.Store(next)
+	}
+	raiseValue(&w.readAt, int64(readAt))
+	if !isNew {
+		return
+	}
+	w.mutex.Lock()
+	listeners := w.listeners
+	w.mutex.Unlock()
+	for _, listener := range listeners {
+		listener()
+	}
+	w.progress.Broadcast()
+}
+
+// recordFreshness notes that the current map includes every one that was published at readAt.
+func (w *Watcher) recordFreshness(readAt time.Duration) {
+	raiseValue(&w.readAt, int64(readAt))
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.succeededAt = max(w.succeededAt, readAt)
 }
 
 func (w *Watcher) finishRead(known *clustermap.Map, err error) {
@@ -194,7 +234,7 @@ func (w *Watcher) Refresh() (*clustermap.Map, error) {
 	required := w.startedCount + 1
 	w.requiredCount = required
 	w.mutex.Unlock()
-	w.wake.Notify()
+	w.readDemand.wake.Notify()
 	var err error
 	finished := w.progress.WaitUntil(w.runtime, refreshTimeout, func() bool {
 		w.mutex.Lock()
@@ -226,11 +266,7 @@ func (w *Watcher) EstimateClusterTime() clustermap.ClusterTime {
 }
 
 // RequestRefresh implements clustermap.Watcher.
-func (w *Watcher) RequestRefresh() {
-	if !w.requested.Load() && !w.requested.Swap(true) {
-		w.wake.Notify()
-	}
-}
+func (w *Watcher) RequestRefresh() { w.callerDemand.requestRefresh() }
 
 // WaitForVersion implements clustermap.Watcher.
 func (w *Watcher) WaitForVersion(minimum clustermap.Version, timeout time.Duration) *clustermap.Map {
@@ -238,9 +274,7 @@ func (w *Watcher) WaitForVersion(minimum clustermap.Version, timeout time.Durati
 		if current := w.GetMap(); current != nil && current.Version >= minimum {
 			return true
 		}
-		if w.RequestRefresh(); !w.awaited.Swap(true) {
-			w.wake.Notify()
-		}
+		w.callerDemand.awaitVersion(minimum)
 		return false
 	})
 	return w.GetMap()

@@ -25,7 +25,7 @@ func TestRequestedReadsLeaveASlowBackendMostlyIdle(t *testing.T) {
 		for _, test := range []struct {
 			latency       time.Duration
 			expectedCount float64
-		}{{0, 500}, {100 * time.Millisecond, 20}} {
+		}{{0, 100}, {100 * time.Millisecond, 20}} {
 			store.Intercept = func(_ backendtest.Call, execute func() error) error {
 				process.Sleep(test.latency)
 				return execute()

@@ -87,7 +87,7 @@ func (w *Writer) adoptHighestProposal(runtime sched.Runtime) error {
 	if proposal == "" || w.unpublished[len(w.unpublished)-1].Version < w.current.Version {
 		return fmt.Errorf("no listed proposal reaches published version=%d: %w", w.current.Version, backend.ErrMissing)
 	}
-	w.current, err = resolveRecord(runtime, w.store, w.current, w.unpublished)
+	w.current, _, err = resolveRecord(runtime, w.store, w.current, w.unpublished)
 	return err
 }
 

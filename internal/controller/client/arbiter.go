@@ -28,15 +28,13 @@ func (c *Client) runArbiterPings(ctx context.Context) {
 	relaying := c.endpoint.WithRelays(clustermap.ListRelays(c.watcher))
 	isReachable := func(peer rpc.Peer) bool { return relaying.GetHealth(peer).IsReachable() }
 	for ctx.Err() == nil {
-		interval := controllerrpc.MinGatewayHeartbeatInterval
 		if current := c.watcher.GetMap(); current != nil {
-			interval = controllerrpc.GetGatewayHeartbeatInterval(current)
 			arbiters := controllerrpc.SelectArbiters(current, isReachable)
 			for _, node := range arbiters[:(len(arbiters)+1)/2] {
 				controllerrpc.PingArbiter.Send(relaying, node.GetPeer(), c.options.AttemptTimeout, &rpc.Empty{}, func(*rpc.Empty, error) {})
 			}
 		}
-		c.runtime.Sleep(interval)
+		c.runtime.Sleep(controllerrpc.HeartbeatInterval)
 	}
 }
 
@@ -57,8 +55,8 @@ func (a *arbiter) handleGatewayPing(_ *rpc.Empty, respond func(*rpc.Empty, error
 // A large cluster's gateways ping less often than the failed ping that began at startedAt lasts, so peer's earlier failures count too.
 func (a *arbiter) hasGateway(peer rpc.Peer, startedAt time.Duration) bool {
 	failingSince := startedAt
-	if current := a.watcher.GetMap(); current != nil {
-		maxPingAge := min(a.endpoint.GetHealth(peer).GetFailureDuration(), 2*controllerrpc.GetGatewayHeartbeatInterval(current))
+	if a.watcher.GetMap() != nil {
+		maxPingAge := min(a.endpoint.GetHealth(peer).GetFailureDuration(), 2*controllerrpc.HeartbeatInterval)
 		failingSince = min(startedAt, a.endpoint.Runtime.Now()-maxPingAge)
 	}
 	a.mutex.Lock()

@@ -54,11 +54,11 @@ func (r *Reachability) runCheck() {
 	r.isIsolated.Store(r.firstFailed != nil && current.ClusterTime >= r.firstFailed.ClusterTime.Add(isolationDelay))
 }
 
-// probeOwners returns false if the controller and every owner are known to be unreachable. The heartbeats
-// test the controller. Owners are pinged only after that has failed, since an idle gateway knows nothing of them.
+// probeOwners returns false if the planner and every owner are known to be unreachable. The heartbeats
+// test the planner. Owners are pinged only after that has failed, since an idle gateway knows nothing of them.
 func (r *Reachability) probeOwners(current *clustermap.Map) (isAnyReachable bool) {
-	controller := current.FindMember(current.Controller)
-	if controller == nil || r.endpoint.GetHealth(controller.GetPeer()).IsReachable() {
+	planner := current.FindMember(current.GetPlanner())
+	if planner == nil || r.endpoint.GetHealth(planner.GetPeer()).IsReachable() {
 		return true
 	}
 	shardCounts := current.CountShards()

@@ -13,11 +13,10 @@ import (
 )
 
 // StartGatewayRegistration reports node, the members that it cannot reach and those that
-// answer it late until ctx is canceled, pings the arbiters, and follows the controller's announcements of maps.
+// answer it late until ctx is canceled, and pings the arbiters.
 // It calls exit if another running gateway has the name.
 func (c *Client) StartGatewayRegistration(ctx context.Context, node clustermap.Node, getUnreachableOwners func() []clustermap.IncarnationID, exit func(reason error)) {
 	controllerrpc.ServeNode(c.endpoint, node)
-	controllerrpc.HandleAnnouncements(c.endpoint, c.watcher)
 	pings := &pinger{endpoint: c.endpoint, watcher: c.watcher, hasTargets: c.runtime.NewSignal()}
 	sched.RunPeriodically(ctx, c.runtime, c.options.PingInterval, pings.sendRound)
 	c.runtime.Go(func() { c.runArbiterPings(ctx) })
@@ -28,7 +27,7 @@ func (c *Client) StartGatewayRegistration(ctx context.Context, node clustermap.N
 			Node: node, MapVersion: current.Version, Unreachable: unreachable, Pings: pings.takeCounts(),
 		}}, nil
 	}
-	c.startHeartbeats(ctx, heartbeatSource{getInterval: controllerrpc.GetGatewayHeartbeatInterval, buildRequest: buildRequest, receiveReply: pings.setTargets, exit: exit})
+	c.startHeartbeats(ctx, heartbeatSource{buildRequest: buildRequest, waitForNext: c.runtime.Sleep, receiveReply: pings.setTargets, exit: exit})
 }
 
 // confirmUnreachable probes suspects and isolated members, which receive no
@@ -55,8 +54,9 @@ func (c *Client) confirmUnreachable(current *clustermap.Map, suspects []clusterm
 
 // heartbeatSource is the part of startHeartbeats that depends on the role.
 type heartbeatSource struct {
-	getInterval  func(*clustermap.Map) time.Duration
 	buildRequest func(*clustermap.Map) (controllerrpc.Request, error)
+	// waitForNext follows a successful heartbeat, and returns within interval.
+	waitForNext func(interval time.Duration)
 	// receiveReply may be nil.
 	receiveReply func(*controllerrpc.Reply)
 	// recordResult may be nil. Until it reports that the registration has settled, requests are repeated sooner.
@@ -65,8 +65,9 @@ type heartbeatSource struct {
 	exit func(reason error)
 }
 
-// startHeartbeats sends a request every interval, and sooner after a failure.
+// startHeartbeats sends the planner a request every interval, and sooner after a failure.
 func (c *Client) startHeartbeats(ctx context.Context, source heartbeatSource) {
+	const interval = controllerrpc.HeartbeatInterval
 	c.runtime.Go(func() {
 		retryDelay, loggedRefusal, mapChanged := minRetryDelay, "", c.runtime.NewSignal()
 		c.watcher.Subscribe(mapChanged.Notify)
@@ -76,7 +77,6 @@ func (c *Client) startHeartbeats(ctx context.Context, source heartbeatSource) {
 				mapChanged.Wait(idleTimeout)
 				continue
 			}
-			interval := source.getInterval(current)
 			request, err := source.buildRequest(current)
 			if err == nil {
 				var reply *controllerrpc.Reply
@@ -87,10 +87,8 @@ func (c *Client) startHeartbeats(ctx context.Context, source heartbeatSource) {
 			settled := source.recordResult == nil || source.recordResult(err)
 			switch {
 			case err == nil && settled:
-				// The heartbeats of a large cluster must not arrive at once, nor their retries after an election.
-				extraDelay := interval - source.getInterval(new(clustermap.Map))
-				retryDelay = max(minRetryDelay, time.Duration(c.runtime.Random()%uint64(extraDelay/2+1)))
-				c.runtime.Sleep(interval - time.Duration(c.runtime.Random()%uint64(extraDelay/2+1)))
+				retryDelay = minRetryDelay
+				source.waitForNext(interval)
 			case errors.Is(err, controllerrpc.ErrRejected):
 				source.exit(err)
 				c.runtime.Sleep(interval)

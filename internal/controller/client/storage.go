@@ -5,23 +5,40 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/identity"
 	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/platform/sched"
+	"tenure/internal/storage/storagerpc"
 )
 
 // versionRecordInterval is the number of maps after which a disk records its position, even if no term, volume or bucket is new: about 10 s in an idle cluster.
 const versionRecordInterval = 5
 
+const (
+	// minRecordInterval separates two records of a registered disk's position, each of which is synced.
+	minRecordInterval = 2 * time.Second
+	// minHeartbeatInterval lets the changes of a busy server share a heartbeat.
+	minHeartbeatInterval = 20 * time.Millisecond
+)
+
 // ErrSuperseded means that another process has taken this storage server's name.
 var ErrSuperseded = errors.New("this process is superseded")
+
+// StatusSource is the part of a *storage.Server that its heartbeats report.
+type StatusSource interface {
+	GetStatus(allVolumes bool) storagerpc.Status
+	WaitForStatusChange(timeout time.Duration)
+}
 
 // StorageProcess describes one run of a storage server.
 type StorageProcess struct {
 	Node   clustermap.Node
 	BootID clustermap.BootID
 	Disk   identity.Store
+	Server StatusSource
 	// Exit ends the process. It does not block.
 	Exit func(reason error)
 }
@@ -29,23 +46,28 @@ type StorageProcess struct {
 // StorageRegistration keeps one storage process listed in the map (R23).
 type StorageRegistration struct {
 	process StorageProcess
-	random  func() uint64
+	runtime sched.Runtime
 	// initialDisk is what the disk recorded when the process started.
 	initialDisk identity.Disk
 	// wasListed is set once a map has listed the process. It never claims the name from another process afterwards.
 	wasListed atomic.Bool
 	lastError atomic.Pointer[error]
-	// mayTakeNewID is from the controller's latest reply. Only the heartbeats use it.
+	// Only the heartbeats use these. mayTakeNewID is from the planner's latest reply.
 	mayTakeNewID bool
+	nextRecordAt time.Duration
 }
 
 // StartStorageRegistration claims the name of process, answers controllerrpc.ProbeNode, and sends heartbeats until ctx is canceled.
 func (c *Client) StartStorageRegistration(ctx context.Context, process StorageProcess) *StorageRegistration {
-	r := &StorageRegistration{process: process, random: c.runtime.Random, initialDisk: process.Disk.GetDisk()}
+	r := &StorageRegistration{process: process, runtime: c.runtime, initialDisk: process.Disk.GetDisk()}
 	c.serveArbitration()
 	c.watcher.Subscribe(func() { r.observeMap(c.watcher.GetMap()) })
 	c.startHeartbeats(ctx, heartbeatSource{
-		getInterval: controllerrpc.GetStorageHeartbeatInterval, buildRequest: r.buildRequest,
+		buildRequest: r.buildRequest,
+		waitForNext: func(interval time.Duration) {
+			c.runtime.Sleep(minHeartbeatInterval)
+			process.Server.WaitForStatusChange(interval - minHeartbeatInterval)
+		},
 		receiveReply: func(reply *controllerrpc.Reply) { r.mayTakeNewID = reply.MayTakeNewDiskID },
 		exit: func(reason error) {
 			// A delayed attempt may have registered the process since the rejected one was decided.
@@ -99,7 +121,7 @@ func (r *StorageRegistration) updateDisk(current *clustermap.Map) error {
 		return nil // The disk stays unchanged while the controller refuses it.
 	}
 	if !disk.Joined || isRolledBack {
-		if err := identity.Join(store, current.CreationID, r.random()); err != nil {
+		if err := identity.Join(store, current.CreationID, r.runtime.Random()); err != nil {
 			return err
 		}
 		disk = store.GetDisk()
@@ -110,7 +132,8 @@ func (r *StorageRegistration) updateDisk(current *clustermap.Map) error {
 	if !wasListed && disk.MapVersion <= r.initialDisk.MapVersion || wasListed && (hasNewIDs || current.Version >= disk.MapVersion+versionRecordInterval) {
 		next.SetPosition(current.GetPosition())
 	}
-	if next != disk {
+	if now := r.runtime.Now(); next != disk && (!wasListed || !disk.Registered || now >= r.nextRecordAt) {
+		r.nextRecordAt = now + minRecordInterval
 		_ = store.SaveDisk(next) // A full or failing disk must still register. The next heartbeat tries again.
 	}
 	return nil
@@ -124,6 +147,9 @@ func (r *StorageRegistration) buildRequest(current *clustermap.Map) (controllerr
 	claim := &controllerrpc.StorageRegistration{
 		Node: r.process.Node, CreationID: disk.CreationID, DiskID: disk.ID, DiskVersion: min(disk.MapVersion, current.Version), WasRegistered: disk.Registered,
 		BootID: r.process.BootID, PreviousBootID: r.process.BootID, DiskPosition: r.initialDisk.GetPosition(), IsRolledBack: r.isRolledBack(current),
+	}
+	if r.isListed(current) {
+		claim.Status = new(r.process.Server.GetStatus(false))
 	}
 	if claim.IsRolledBack {
 		claim.DiskID, claim.WasRegistered = clustermap.NoDisk, false // The claim is judged as that of the new disk.

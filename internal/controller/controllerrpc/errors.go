@@ -10,6 +10,7 @@ import (
 // Errors of a request that has no outcome.
 var (
 	ErrNotController  = rpc.NewError("controller.not_controller", "the server is not the controller")
+	ErrNotPlanner     = rpc.NewError("controller.not_planner", "the server is not the planner")
 	ErrInvalidRequest = rpc.NewError("controller.invalid_request", "the request is invalid")
 )
 

@@ -19,7 +19,7 @@ import (
 
 // The methods.
 var (
-	// Execute is answered by the controller. Other metadata servers refuse it.
+	// Execute is answered by the controller, or by the planner: see Request.IsForPlanner. Other metadata servers refuse it.
 	Execute = rpc.NewMethod[Request, Reply]("controller.execute", rpc.LaneLiveness)
 	// Probe is answered by every metadata server.
 	Probe = rpc.NewMethod[rpc.Empty, ProbeReply]("controller.probe", rpc.LaneLiveness)
@@ -29,7 +29,7 @@ var (
 	GetShardLoads = rpc.NewMethod[rpc.Empty, ShardLoads]("controller.get_shard_loads", rpc.LaneInteractive)
 	// PrepareTakeover asks a metadata server to read the log of a suspected member. Losing it only costs time.
 	PrepareTakeover = rpc.NewMethod[Suspicion, rpc.Empty]("controller.prepare_takeover", rpc.LaneLiveness)
-	// Announce tells a metadata server or gateway that a map is published. Losing it only costs time.
+	// Announce tells a metadata server that a map is published. Losing it only costs time.
 	Announce = rpc.NewMethod[Announcement, rpc.Empty]("controller.announce", rpc.LaneLiveness)
 	// GetNode is answered by every metadata server and gateway, with its own configuration.
 	GetNode = rpc.NewMethod[rpc.Empty, clustermap.Node]("controller.get_node", rpc.LaneLiveness)
@@ -42,18 +42,25 @@ var (
 // ProbeNodeTimeout limits a ProbeNode call. It exceeds the timeout of the storage server's ping.
 const ProbeNodeTimeout = 2 * time.Second
 
-// Request holds exactly one of Member, Gateway, Storage, Change, Status and Placeholder.
+// Request holds exactly one operation, and Recipient.
 type Request struct {
-	Member  *MemberReport        `msg:",omitempty"`
-	Gateway *GatewayHeartbeat    `msg:",omitempty"`
-	Storage *StorageRegistration `msg:",omitempty"`
-	Change  *Change              `msg:",omitempty"`
-	Status  bool                 `msg:",omitempty"`
-	// Controller, unless it is 0, is the only incarnation that may execute the request. No other history has it (R32).
-	Controller clustermap.IncarnationID `msg:",omitempty"`
+	Member   *MemberReport        `msg:",omitempty"`
+	Gateway  *GatewayHeartbeat    `msg:",omitempty"`
+	Storage  *StorageRegistration `msg:",omitempty"`
+	Change   *Change              `msg:",omitempty"`
+	Status   bool                 `msg:",omitempty"`
+	Plan     *Plan                `msg:",omitempty"`
+	Gateways *GatewaySummary      `msg:",omitempty"`
+	// OwnershipStatus asks for a Status without gateways and storage.
+	OwnershipStatus bool `msg:",omitempty"`
+	// Recipient, unless it is 0, is the only incarnation that may execute the request. No other history has it (R32).
+	Recipient clustermap.IncarnationID `msg:",omitempty"`
 	// Placeholder names an absent bucket whose refusals a gateway must record.
 	Placeholder string `msg:",omitempty"`
 }
+
+// IsForPlanner reports whether the planner executes r. The controller executes all others.
+func (r *Request) IsForPlanner() bool { return r.Gateway != nil || r.Storage != nil || r.Status }
 
 // Reply answers a Request.
 type Reply struct {
@@ -64,6 +71,8 @@ type Reply struct {
 	Status  *Status `msg:",omitempty"`
 	// PingTargets answers a GatewayHeartbeat with the members whose latency the gateway measures.
 	PingTargets []clustermap.IncarnationID `msg:",omitempty"`
+	// IsPlanStale is set if the controller has not applied a Plan.
+	IsPlanStale bool `msg:",omitempty"`
 	// MayTakeNewDiskID grants a StorageRegistration with IsRolledBack.
 	MayTakeNewDiskID bool `msg:",omitempty"`
 }
@@ -209,14 +218,14 @@ type Announcement struct {
 	MapVersion clustermap.Version
 }
 
-// Status is the controller's view of the cluster.
+// Status is the controller's and the planner's view of the cluster.
 type Status struct {
 	MapVersion  clustermap.Version
 	ClusterTime clustermap.ClusterTime
-	// Controller is the name of the metadata server that answered.
-	Controller    string
-	LeaseDuration time.Duration
-	Members       []MemberStatus
+	// Controller and Planner are names of metadata servers.
+	Controller, Planner string
+	LeaseDuration       time.Duration
+	Members             []MemberStatus
 	// Shards is indexed by shard ID.
 	Shards         []clustermap.Shard
 	Gateways       []GatewayStatus

@@ -1937,8 +1937,8 @@ func (z *ProbeReply) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Refusal == "" {
 		zb0001Len--
@@ -1952,9 +1952,13 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.MayTakeNewDiskID == false {
+	if z.IsPlanStale == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.MayTakeNewDiskID == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1991,6 +1995,11 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "IsPlanStale"
+			o = append(o, 0xab, 0x49, 0x73, 0x50, 0x6c, 0x61, 0x6e, 0x53, 0x74, 0x61, 0x6c, 0x65)
+			o = msgp.AppendBool(o, z.IsPlanStale)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "MayTakeNewDiskID"
 			o = append(o, 0xb0, 0x4d, 0x61, 0x79, 0x54, 0x61, 0x6b, 0x65, 0x4e, 0x65, 0x77, 0x44, 0x69, 0x73, 0x6b, 0x49, 0x44)
 			o = msgp.AppendBool(o, z.MayTakeNewDiskID)
@@ -2077,6 +2086,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.PingTargets[za0001] = clustermap.IncarnationID(zb0004)
 				}
 			}
+		case "IsPlanStale":
+			z.IsPlanStale, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsPlanStale")
+				return
+			}
 		case "MayTakeNewDiskID":
 			z.MayTakeNewDiskID, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2103,7 +2118,7 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += z.Status.Msgsize()
 	}
-	s += 12 + msgp.ArrayHeaderSize + (len(z.PingTargets) * (msgp.Uint64Size)) + 17 + msgp.BoolSize
+	s += 12 + msgp.ArrayHeaderSize + (len(z.PingTargets) * (msgp.Uint64Size)) + 12 + msgp.BoolSize + 17 + msgp.BoolSize
 	return
 }
 
@@ -2111,8 +2126,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Member == nil {
 		zb0001Len--
@@ -2134,13 +2149,25 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Controller == 0 {
+	if z.Plan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Placeholder == "" {
+	if z.Gateways == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.OwnershipStatus == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	if z.Recipient == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.Placeholder == "" {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2218,11 +2245,42 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Status)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "Controller"
-			o = append(o, 0xaa, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72)
-			o = msgp.AppendUint64(o, uint64(z.Controller))
+			// string "Plan"
+			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+			if z.Plan == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Plan.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan")
+					return
+				}
+			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Gateways"
+			o = append(o, 0xa8, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x73)
+			if z.Gateways == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Gateways.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Gateways")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "OwnershipStatus"
+			o = append(o, 0xaf, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x73, 0x68, 0x69, 0x70, 0x53, 0x74, 0x61, 0x74, 0x75, 0x73)
+			o = msgp.AppendBool(o, z.OwnershipStatus)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Recipient"
+			o = append(o, 0xa9, 0x52, 0x65, 0x63, 0x69, 0x70, 0x69, 0x65, 0x6e, 0x74)
+			o = msgp.AppendUint64(o, uint64(z.Recipient))
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Placeholder"
 			o = append(o, 0xab, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x68, 0x6f, 0x6c, 0x64, 0x65, 0x72)
 			o = msgp.AppendString(o, z.Placeholder)
@@ -2358,15 +2416,55 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Status")
 				return
 			}
-		case "Controller":
+		case "Plan":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Plan = nil
+			} else {
+				if z.Plan == nil {
+					z.Plan = new(Plan)
+				}
+				bts, err = z.Plan.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan")
+					return
+				}
+			}
+		case "Gateways":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Gateways = nil
+			} else {
+				if z.Gateways == nil {
+					z.Gateways = new(GatewaySummary)
+				}
+				bts, err = z.Gateways.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gateways")
+					return
+				}
+			}
+		case "OwnershipStatus":
+			z.OwnershipStatus, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OwnershipStatus")
+				return
+			}
+		case "Recipient":
 			{
 				var zb0003 uint64
 				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Controller")
+					err = msgp.WrapError(err, "Recipient")
 					return
 				}
-				z.Controller = clustermap.IncarnationID(zb0003)
+				z.Recipient = clustermap.IncarnationID(zb0003)
 			}
 		case "Placeholder":
 			z.Placeholder, bts, err = msgp.ReadStringBytes(bts)
@@ -2412,7 +2510,19 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Change.Msgsize()
 	}
-	s += 7 + msgp.BoolSize + 11 + msgp.Uint64Size + 12 + msgp.StringPrefixSize + len(z.Placeholder)
+	s += 7 + msgp.BoolSize + 5
+	if z.Plan == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Plan.Msgsize()
+	}
+	s += 9
+	if z.Gateways == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Gateways.Msgsize()
+	}
+	s += 16 + msgp.BoolSize + 10 + msgp.Uint64Size + 12 + msgp.StringPrefixSize + len(z.Placeholder)
 	return
 }
 
@@ -2621,9 +2731,9 @@ func (z *ShardLoads) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 15
 	// string "MapVersion"
-	o = append(o, 0x8e, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8f, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.MapVersion))
 	// string "ClusterTime"
 	o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
@@ -2631,6 +2741,9 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Controller"
 	o = append(o, 0xaa, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Controller)
+	// string "Planner"
+	o = append(o, 0xa7, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x72)
+	o = msgp.AppendString(o, z.Planner)
 	// string "LeaseDuration"
 	o = append(o, 0xad, 0x4c, 0x65, 0x61, 0x73, 0x65, 0x44, 0x75, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendDuration(o, z.LeaseDuration)
@@ -2776,6 +2889,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Controller, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Controller")
+				return
+			}
+		case "Planner":
+			z.Planner, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Planner")
 				return
 			}
 		case "LeaseDuration":
@@ -3058,7 +3177,7 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 1 + 11 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.StringPrefixSize + len(z.Controller) + 14 + msgp.DurationSize + 8 + msgp.ArrayHeaderSize
+	s = 1 + 11 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.StringPrefixSize + len(z.Controller) + 8 + msgp.StringPrefixSize + len(z.Planner) + 14 + msgp.DurationSize + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}

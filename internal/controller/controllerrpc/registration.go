@@ -5,6 +5,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/storage/storagerpc"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -41,6 +42,8 @@ type StorageRegistration struct {
 	DiskPosition clustermap.Position
 	// IsRolledBack is set if the disk is older than its last registration. The claim then registers nothing: it asks whether the disk may take a new ID.
 	IsRolledBack bool
+	// Status is set in a heartbeat.
+	Status *storagerpc.Status `msg:",omitempty"`
 }
 
 // Refusal is a recent ErrRejected or ErrDeferred.

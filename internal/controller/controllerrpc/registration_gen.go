@@ -4,6 +4,7 @@ package controllerrpc
 
 import (
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/storage/storagerpc"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -76,42 +77,68 @@ func (z *Refusal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StorageRegistration) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
-	// string "Node"
-	o = append(o, 0x89, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-	o, err = z.Node.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Node")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
+	_ = zb0001Mask
+	if z.Status == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
-	// string "CreationID"
-	o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
-	o = msgp.AppendUint64(o, uint64(z.CreationID))
-	// string "DiskID"
-	o = append(o, 0xa6, 0x44, 0x69, 0x73, 0x6b, 0x49, 0x44)
-	o = msgp.AppendUint32(o, uint32(z.DiskID))
-	// string "BootID"
-	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
-	o = msgp.AppendUint64(o, uint64(z.BootID))
-	// string "DiskVersion"
-	o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.DiskVersion))
-	// string "PreviousBootID"
-	o = append(o, 0xae, 0x50, 0x72, 0x65, 0x76, 0x69, 0x6f, 0x75, 0x73, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
-	o = msgp.AppendUint64(o, uint64(z.PreviousBootID))
-	// string "WasRegistered"
-	o = append(o, 0xad, 0x57, 0x61, 0x73, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.WasRegistered)
-	// string "DiskPosition"
-	o = append(o, 0xac, 0x44, 0x69, 0x73, 0x6b, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	o, err = z.DiskPosition.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "DiskPosition")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Node"
+		o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o, err = z.Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		// string "CreationID"
+		o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
+		o = msgp.AppendUint64(o, uint64(z.CreationID))
+		// string "DiskID"
+		o = append(o, 0xa6, 0x44, 0x69, 0x73, 0x6b, 0x49, 0x44)
+		o = msgp.AppendUint32(o, uint32(z.DiskID))
+		// string "BootID"
+		o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+		o = msgp.AppendUint64(o, uint64(z.BootID))
+		// string "DiskVersion"
+		o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.DiskVersion))
+		// string "PreviousBootID"
+		o = append(o, 0xae, 0x50, 0x72, 0x65, 0x76, 0x69, 0x6f, 0x75, 0x73, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+		o = msgp.AppendUint64(o, uint64(z.PreviousBootID))
+		// string "WasRegistered"
+		o = append(o, 0xad, 0x57, 0x61, 0x73, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.WasRegistered)
+		// string "DiskPosition"
+		o = append(o, 0xac, 0x44, 0x69, 0x73, 0x6b, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.DiskPosition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskPosition")
+			return
+		}
+		// string "IsRolledBack"
+		o = append(o, 0xac, 0x49, 0x73, 0x52, 0x6f, 0x6c, 0x6c, 0x65, 0x64, 0x42, 0x61, 0x63, 0x6b)
+		o = msgp.AppendBool(o, z.IsRolledBack)
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Status"
+			o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x75, 0x73)
+			if z.Status == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Status.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Status")
+					return
+				}
+			}
+		}
 	}
-	// string "IsRolledBack"
-	o = append(o, 0xac, 0x49, 0x73, 0x52, 0x6f, 0x6c, 0x6c, 0x65, 0x64, 0x42, 0x61, 0x63, 0x6b)
-	o = msgp.AppendBool(o, z.IsRolledBack)
 	return
 }
 
@@ -207,6 +234,23 @@ func (z *StorageRegistration) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsRolledBack")
 				return
 			}
+		case "Status":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Status = nil
+			} else {
+				if z.Status == nil {
+					z.Status = new(storagerpc.Status)
+				}
+				bts, err = z.Status.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Status")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -221,6 +265,11 @@ func (z *StorageRegistration) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StorageRegistration) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 11 + msgp.Uint64Size + 7 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 15 + msgp.Uint64Size + 14 + msgp.BoolSize + 13 + z.DiskPosition.Msgsize() + 13 + msgp.BoolSize
+	s = 1 + 5 + z.Node.Msgsize() + 11 + msgp.Uint64Size + 7 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 15 + msgp.Uint64Size + 14 + msgp.BoolSize + 13 + z.DiskPosition.Msgsize() + 13 + msgp.BoolSize + 7
+	if z.Status == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Status.Msgsize()
+	}
 	return
 }

@@ -10,10 +10,10 @@ import (
 	"tenure/internal/platform/rpc"
 )
 
-// checkInterval is how often a pending call looks at the controller's health and at the map. It exceeds the time after which a peer is silent.
+// checkInterval is how often a pending call looks at the recipient's health and at the map. It exceeds the time after which a peer is silent.
 const checkInterval = 750 * time.Millisecond
 
-// Router sends requests to the controller that the map names, through a relay if the link to it is cut.
+// Router sends requests to the controller or the planner that the map names, through a relay if the link to it is cut.
 type Router struct {
 	endpoint rpc.Endpoint
 	watcher  clustermap.Watcher
@@ -24,34 +24,44 @@ func NewRouter(endpoint rpc.Endpoint, watcher clustermap.Watcher) *Router {
 	return &Router{endpoint: endpoint.WithRelays(clustermap.ListRelays(watcher)), watcher: watcher}
 }
 
-// Call makes one attempt, which ends before timeout if the controller falls silent or is replaced. After a failure it asks the watcher for a newer map.
+// Call makes one attempt, which ends before timeout if the recipient falls silent or is replaced. After a failure it asks the watcher for a newer map.
 func (r *Router) Call(request Request, timeout time.Duration) (*Reply, error) {
 	current := r.watcher.GetMap()
 	if current == nil {
 		r.watcher.RequestRefresh()
 		return nil, errors.New("the cluster map, which names it, could not be read from the backend")
 	}
-	if current.FindMember(current.Controller) == nil {
+	recipient := current.FindMember(request.selectRecipient(current))
+	if recipient == nil {
 		r.watcher.RequestRefresh()
 		return nil, fmt.Errorf("%w: no controller is elected", ErrNotController)
 	}
-	request.Controller = current.Controller
-	reply, err := r.callController(current.FindMember(current.Controller), &request, timeout)
+	request.Recipient = recipient.Incarnation
+	reply, err := r.callMember(recipient, &request, timeout)
 	isRefusal := errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrRejected) || errors.Is(err, ErrDeferred) || errors.Is(err, object.ErrUnavailable)
-	if err != nil && !isRefusal || err == nil && reply.MapVersion > r.watcher.GetMap().Version {
+	if err == nil {
+		r.watcher.WaitForVersion(reply.MapVersion, 0) // A map that is known to exist is read without delay.
+	} else if !isRefusal {
 		r.watcher.RequestRefresh()
 	}
 	return reply, err
 }
 
-// callController waits for a controller that is only slow. A second copy of request would add to its load, and take as long.
-func (r *Router) callController(controller *clustermap.Member, request *Request, timeout time.Duration) (*Reply, error) {
-	method, health := Execute, r.endpoint.GetHealth(controller.GetPeer())
-	if request.Status { // Its reply is large.
+func (r *Request) selectRecipient(current *clustermap.Map) clustermap.IncarnationID {
+	if r.IsForPlanner() {
+		return current.GetPlanner()
+	}
+	return current.Controller
+}
+
+// callMember waits for a recipient that is only slow. A second copy of request would add to its load, and take as long.
+func (r *Router) callMember(recipient *clustermap.Member, request *Request, timeout time.Duration) (*Reply, error) {
+	method, health := Execute, r.endpoint.GetHealth(recipient.GetPeer())
+	if request.Status || request.OwnershipStatus || request.Plan != nil { // These messages may be large.
 		method = method.WithLane(rpc.LaneInteractive)
 	}
-	return method.CallWhile(r.endpoint, controller.GetPeer(), timeout, request, checkInterval, func() bool {
-		return health.IsReachable() && r.watcher.GetMap().Controller == controller.Incarnation
+	return method.CallWhile(r.endpoint, recipient.GetPeer(), timeout, request, checkInterval, func() bool {
+		return health.IsReachable() && request.selectRecipient(r.watcher.GetMap()) == recipient.Incarnation
 	})
 }
 

@@ -33,9 +33,9 @@ func TestSilentStorageServerIsNoReasonToResign(t *testing.T) {
 	}))
 }
 
-// fixedMaps publishes no map.
+// fixedMaps is a watcher of one map.
 type fixedMaps struct {
-	MapPublisher
+	clustermap.Watcher
 	current *clustermap.Map
 }
 

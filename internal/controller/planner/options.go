@@ -3,7 +3,7 @@ package planner
 import "time"
 
 const (
-	// storagePollInterval is the interval between status calls to a storage server. It grows with their number.
+	// storagePollInterval separates the polls of a storage server whose state is in doubt.
 	storagePollInterval = 250 * time.Millisecond
 	// maxCopiesPerServer limits the concurrent copies from, and separately to, one storage server.
 	maxCopiesPerServer = 2

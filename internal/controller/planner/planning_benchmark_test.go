@@ -22,7 +22,7 @@ func BenchmarkPlanningRound(b *testing.B) {
 		}
 		clustermaptest.MeasureMapChanges(b, current, func(next *clustermap.Map) {
 			manager.repairs.nextScanAt = 0
-			manager.planRound(b.Context(), next)
+			manager.planRound(b.Context(), next, true)
 		})
 	})
 }

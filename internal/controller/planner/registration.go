@@ -22,6 +22,12 @@ func (s *Planner) HandleRegistration(claim *controllerrpc.StorageRegistration) (
 		return nil, err
 	}
 	current := s.maps.GetMap()
+	if listed := current.FindStorageServer(claim.Node.Name); listed == nil || listed.BootID != claim.BootID {
+		var err error
+		if current, err = s.maps.Refresh(); err != nil { // Only a fresh map shows that a disk's position is of another history (R32).
+			return nil, fmt.Errorf("%w: %w", object.ErrUnavailable, err)
+		}
+	}
 	if claim.CreationID != current.CreationID {
 		return nil, fmt.Errorf("%w: %s: it has creation ID %016x, and the backend servers hold the map of %016x; mount the right disks, or empty this server's data_dir",
 			controllerrpc.ErrRejected, identity.ErrOtherCreation.Error(), claim.CreationID, current.CreationID)
@@ -42,8 +48,9 @@ func (s *Planner) HandleRegistration(claim *controllerrpc.StorageRegistration) (
 			return nil, refusal
 		}
 	}
-	rollbackRefusal, mayTakeNewDiskID := s.checkOtherHostsCurrent(current, claim), false
-	published, err := s.maps.Submit(func(draft *clustermap.Draft) {
+	predecessorRefusal, rollbackRefusal, mayTakeNewDiskID := refusal, s.checkOtherHostsCurrent(current, claim), false
+	published, err := s.Submit(func(draft *clustermap.Draft) {
+		refusal, mayTakeNewDiskID = predecessorRefusal, false
 		if holder := draft.FindStorageServer(claim.Node.Name); holder != nil && holder.BootID != claim.PreviousBootID {
 			refusal = nil // It concerns a former holder. An earlier attempt of the sender may have succeeded meanwhile.
 		} else if refusal = cmp.Or(refusal, checkDiskHistory(draft, claim), rollbackRefusal, s.checkDiskChange(&draft.Map, claim)); refusal == nil && claim.IsRolledBack {
@@ -107,7 +114,7 @@ func (s *Planner) checkOtherHostsCurrent(current *clustermap.Map, claim *control
 	if index := slices.IndexFunc(others, (*serverState).isDown); index >= 0 {
 		return newRefusal(others[index])
 	}
-	return sched.RunParallel(s.runtime, len(others), controllerrpc.MaxFanOut, func(index int) error {
+	return sched.RunParallel(s.runtime, len(others), maxConcurrentCalls, func(index int) error {
 		status, err := storagerpc.GetStatus.Call(s.relaying, others[index].GetPeer(), s.options.StorageTimeout, &storagerpc.StatusRequest{})
 		if err != nil || status.BootID != others[index].BootID {
 			return newRefusal(others[index])
@@ -194,18 +201,4 @@ func (r diskReport) getDiskVersion(bootID clustermap.BootID) clustermap.Version 
 		return 0
 	}
 	return r.version
-}
-
-func (s *Planner) recordHeartbeat(claim *controllerrpc.StorageRegistration) {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	state := s.servers[claim.Node.Name]
-	if state == nil {
-		return
-	}
-	state.heardAt, state.lastHeartbeat = s.runtime.Now(), diskReport{bootID: claim.BootID, version: claim.DiskVersion}
-	if state.isDown() {
-		state.nextPollAt = 0
-		s.wakeRound.Notify()
-	}
 }

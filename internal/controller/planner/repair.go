@@ -37,9 +37,15 @@ type copyJob struct {
 	source     string
 	target     clustermap.StorageServer
 	reason     moveReason
+	// reported is notified by each status of the target that lists the copy.
+	reported sched.Signal
+	// isCounted belongs to the transition, which may run several times.
+	isCounted bool
 
 	// repairer.mutex protects these fields.
 	progress storagerpc.CopyReply
+	// isCopying is from the latest status.
+	isCopying bool
 	// progressAt is when progress was received.
 	progressAt time.Duration
 	failedAt   time.Duration // 0 unless the job has failed.
@@ -53,7 +59,7 @@ func (j *copyJob) isAheadOfPoll(current *clustermap.Map, view storageView) bool 
 		target.isReplicaComplete(j.volume.ID) && view.now-j.progressAt < maxPollWait
 }
 
-// repairer runs the copies of repair, drain and rebalance. One goroutine calls planRound, and each copy has a goroutine that polls its target.
+// repairer runs the copies of repair, drain and rebalance. One goroutine calls planRound, and each copy has a goroutine that calls its target.
 type repairer struct {
 	endpoint rpc.Endpoint
 	options  *Options
@@ -73,7 +79,8 @@ type repairer struct {
 }
 
 // planRound publishes finished copies, starts new ones, and removes what repair and drain leave behind.
-func (r *repairer) planRound(ctx context.Context, index *volumeIndex, view storageView) (transitions []transition) {
+// Unless isPlanDue is set, the caller discards the transitions, and a later round returns them again.
+func (r *repairer) planRound(ctx context.Context, index *volumeIndex, view storageView, isPlanDue bool) (transitions []transition) {
 	current := index.current
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -91,7 +98,7 @@ func (r *repairer) planRound(ctx context.Context, index *volumeIndex, view stora
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.jobs)) {
 		job := r.jobs[id]
-		if job.isAheadOfPoll(current, view) {
+		if job.isAheadOfPoll(current, view) || job.progress.Done && !isPlanDue {
 			continue
 		}
 		if job.progress.Done {
@@ -114,7 +121,8 @@ func (r *repairer) publishCopy(draft *clustermap.Draft, job *copyJob) {
 	} else if job.reason == moveForMissingReplica {
 		replaceReplica = func(copied clustermap.Volume, _, next string) bool { return draft.AddReplica(copied, next) }
 	}
-	if replaceReplica(job.volume, job.previous, job.target.Name) {
+	if replaceReplica(job.volume, job.previous, job.target.Name) && !job.isCounted {
+		job.isCounted = true
 		r.moveCount.Add(1)
 	}
 }
@@ -217,6 +225,7 @@ func (r *repairer) startRebalance(ctx context.Context, index *volumeIndex, view 
 
 func (r *repairer) startCopy(ctx context.Context, current *clustermap.Map, move pendingMove, source, target *serverState) {
 	job := &copyJob{volume: *move.volume, mapVersion: current.Version, source: source.Name, target: target.StorageServer, reason: move.reason}
+	job.reported = r.endpoint.Runtime.NewSignal()
 	if r.jobs[move.volume.ID] = job; move.previous != nil {
 		job.previous = move.previous.Name
 	}
@@ -229,11 +238,11 @@ func (r *repairer) startCopy(ctx context.Context, current *clustermap.Map, move 
 	})
 }
 
-// runCopy polls the target until the copy is done or fails.
+// runCopy starts the copy, and asks for its result once the target reports that it has ended.
 func (r *repairer) runCopy(ctx context.Context, job *copyJob) error {
 	request := &storagerpc.CopyRequest{Volume: job.volume.ID, MapVersion: job.mapVersion, ChangedAt: job.volume.ChangedAt, Source: job.source, IsRepair: job.reason.isRepair()}
 	backoff, failureCount := sched.Backoff{MinDelay: minRoundInterval, MaxDelay: storagePollInterval}, 0
-	for pollCount := 0; ctx.Err() == nil; pollCount++ {
+	for ctx.Err() == nil {
 		reply, err := storagerpc.Copy.Call(r.endpoint, job.target.GetPeer(), r.options.StorageTimeout, request)
 		switch {
 		case err == nil && reply.Partial && job.reason < moveForUnrepairableReplica:
@@ -243,14 +252,35 @@ func (r *repairer) runCopy(ctx context.Context, job *copyJob) error {
 			if r.updateJob(func() { job.progress, job.progressAt = *reply, r.endpoint.Runtime.Now() }); reply.Done {
 				return nil
 			}
+			r.waitWhileCopying(ctx, job)
+			continue
 		case failureCount < copyRetryPollCount && (errors.Is(err, rpc.ErrTimeout) || errors.Is(err, storagerpc.ErrNotReady)):
 			failureCount++ // The target keeps copying after a timeout, and needs time to read a new map.
 		default:
 			return err
 		}
-		backoff.Sleep(r.endpoint.Runtime, pollCount)
+		backoff.Sleep(r.endpoint.Runtime, failureCount-1)
 	}
 	return nil
+}
+
+// waitWhileCopying also returns once the target's statuses no longer arrive, or no longer list the copy.
+func (r *repairer) waitWhileCopying(ctx context.Context, job *copyJob) {
+	for isCopying := true; isCopying && ctx.Err() == nil && job.reported.Wait(2*controllerrpc.HeartbeatInterval); {
+		r.updateJob(func() { isCopying = job.isCopying })
+	}
+}
+
+// recordProgress passes the copies that status lists to their jobs.
+func (r *repairer) recordProgress(status *storagerpc.Status) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, replica := range status.Volumes {
+		if job := r.jobs[replica.ID]; job != nil && replica.Unlisted && job.target.BootID == status.BootID && !job.progress.Done {
+			job.isCopying, job.progress.CopiedBytes, job.progress.TotalBytes = replica.IsCopying, replica.UsedBytes, max(replica.ExpectedBytes, replica.UsedBytes)
+			job.reported.Notify()
+		}
+	}
 }
 
 func (r *repairer) updateJob(update func()) {

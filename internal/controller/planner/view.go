@@ -9,7 +9,7 @@ import (
 	"tenure/internal/storage/storagerpc"
 )
 
-// serverState is what the controller has observed of one storage server.
+// serverState is what the planner has observed of one storage server.
 type serverState struct {
 	clustermap.StorageServer
 	// status is the latest reply, or nil before the first.
@@ -23,7 +23,8 @@ type serverState struct {
 	// directCallFailed is set if the last status call failed, or needed a relay.
 	directCallFailed bool
 	polling          bool
-	nextPollAt       time.Duration
+	// polledAt is the start of the latest poll, and nextPollAt the latest start of the next.
+	polledAt, nextPollAt time.Duration
 	// answeredPollVersion is the map version at which the latest successful poll was sent.
 	answeredPollVersion clustermap.Version
 	// diskChangedAt is the map version in which this controller first saw DiskID replace another, or 0.
@@ -92,8 +93,11 @@ func (s *serverState) countsAsCopy(volume clustermap.VolumeID) bool {
 	return s.isReplicaComplete(volume) || s.isHealthy() && s.findReplica(volume).AwaitsFormerServer
 }
 
-// recordStatus stores the reply to a poll.
+// recordStatus stores status, unless a later one has overtaken it.
 func (s *serverState) recordStatus(status *storagerpc.Status, now time.Duration) {
+	if s.failedPollCount = 0; s.status != nil && status.Sequence < s.status.Sequence {
+		return
+	}
 	var incompleteSince map[clustermap.VolumeID]time.Duration
 	for _, replica := range status.Volumes {
 		if replica.CaughtUp && !replica.Damaged {
@@ -108,7 +112,7 @@ func (s *serverState) recordStatus(status *storagerpc.Status, now time.Duration)
 		}
 		incompleteSince[replica.ID] = since
 	}
-	s.status, s.failedPollCount, s.incompleteSince = status, 0, incompleteSince
+	s.status, s.incompleteSince = status, incompleteSince
 }
 
 // storageView is a snapshot of the storage servers that one map lists.

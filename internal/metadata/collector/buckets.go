@@ -12,7 +12,7 @@ import (
 	"tenure/internal/platform/rpc"
 )
 
-// bucketPlanner sums the sizes of buckets and raises their cutoffs while its server runs the controller.
+// bucketPlanner sums the sizes of buckets and raises their cutoffs while its server is the planner.
 type bucketPlanner struct {
 	*environment
 	// histories is used only by runRound's goroutine.
@@ -29,7 +29,7 @@ type receivedReport struct {
 	receivedAt time.Duration
 }
 
-// ReadUsage asks the controller's server for the usage of every bucket.
+// ReadUsage asks the planner for the usage of every bucket.
 func ReadUsage(endpoint rpc.Endpoint, watcher clustermap.Watcher, timeout time.Duration) (*Usage, error) {
 	return callPlanner(getUsage, endpoint, watcher, &rpc.Empty{}, timeout)
 }
@@ -44,9 +44,9 @@ func (p *bucketPlanner) handleReport(report *bucketReport) (*rpc.Empty, error) {
 
 func (p *bucketPlanner) handleSizes(report *sizeReport) (*bucketReply, error) {
 	current, now, reply := p.Watcher.GetMap(), p.Endpoint.Runtime.Now(), &bucketReply{}
-	isLeading := p.isLeading(current)
+	isPlanner := p.isPlanner(current)
 	p.mutex.Lock()
-	if p.sizes.recordReport(report, now); isLeading {
+	if p.sizes.recordReport(report, now); isPlanner {
 		reply.Sizes, reply.IsComplete = p.sizes.listTotals(current, now-p.getReportLifetime())
 		reply.RepliedAt, reply.Age = now, p.sizes.getAge(now)
 	}
@@ -79,10 +79,10 @@ func (p *bucketPlanner) selectReports(current *clustermap.Map) (reports []*bucke
 	return reports, shardCount == len(current.Shards)
 }
 
-// getUsage returns an empty result unless the server runs the controller.
+// getUsage returns an empty result unless the server is the planner.
 func (p *bucketPlanner) getUsage() *Usage {
 	current := p.Watcher.GetMap()
-	if !p.isLeading(current) {
+	if !p.isPlanner(current) {
 		return &Usage{}
 	}
 	reports, isComplete := p.selectReports(current)
@@ -117,7 +117,7 @@ func (r *bucketReport) findBucket(id clustermap.BucketID) *bucketShare {
 
 func (p *bucketPlanner) runRound() {
 	current := p.Watcher.GetMap()
-	if !p.isLeading(current) {
+	if !p.isPlanner(current) {
 		p.histories = nil
 		return
 	}
@@ -142,7 +142,7 @@ func (p *bucketPlanner) runRound() {
 	if change.applyChange(trial); !trial.IsChanged() {
 		return
 	}
-	if _, err := p.Controller.Submit(change.applyChange); err != nil {
+	if _, err := p.Submit(change.applyChange); err != nil {
 		p.recordFailure(slog.LevelInfo, "publishing cutoffs failed", err)
 	}
 }

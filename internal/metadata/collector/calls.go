@@ -12,10 +12,10 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-// controllerCheckInterval is half of the shortest Options.Interval that a configuration may set.
-const controllerCheckInterval = 50 * time.Millisecond
+// plannerCheckInterval is half of the shortest Options.Interval that a configuration may set.
+const plannerCheckInterval = 50 * time.Millisecond
 
-var errNoController = errors.New("the map names no controller")
+var errNoPlanner = errors.New("the map names no planner")
 
 // StartUploadReports runs on a gateway or a metadata server until ctx is canceled. It reports the result
 // of getVolumes, the volumes of unfinished uploads, so that they are not condemned
@@ -32,7 +32,7 @@ func StartUploadReports(ctx context.Context, endpoint rpc.Endpoint, watcher clus
 			logger.Debug("reporting the volumes of unfinished uploads failed", "error", err)
 		}
 	})
-	notifyOnChange(watcher, getControllerID, wake)
+	notifyOnChange(watcher, getPlannerID, wake)
 }
 
 // notifyOnChange notifies signals whenever a map has another result of getValue than the previous one, other than 0.
@@ -47,7 +47,7 @@ func notifyOnChange(watcher clustermap.Watcher, getValue func(*clustermap.Map) u
 	})
 }
 
-func getControllerID(current *clustermap.Map) uint64 { return uint64(current.Controller) }
+func getPlannerID(current *clustermap.Map) uint64 { return uint64(current.GetPlanner()) }
 
 // getLastCondemnation returns the version that last changed a condemned volume, or 0.
 func getLastCondemnation(current *clustermap.Map) (version uint64) {
@@ -57,22 +57,22 @@ func getLastCondemnation(current *clustermap.Map) (version uint64) {
 	return version
 }
 
-// callPlanner calls the server that runs the controller, through a relay if the link to it is cut. A planner may receive any report twice, or late.
-// The call ends once the controller has changed, since the successor needs the next report before it plans.
+// callPlanner calls the planner, through a relay if the link to it is cut. A planner may receive any report twice, or late.
+// The call ends once the planner has changed, since the successor needs the next report before it plans.
 func callPlanner[Request, Reply any](method rpc.Method[Request, Reply], endpoint rpc.Endpoint, watcher clustermap.Watcher, request *Request, timeout time.Duration) (*Reply, error) {
-	leader := findController(watcher.GetMap())
-	if leader == nil {
-		return nil, errNoController
+	planner := findPlanner(watcher.GetMap())
+	if planner == nil {
+		return nil, errNoPlanner
 	}
-	return method.CallWhile(endpoint.WithRelays(clustermap.ListRelays(watcher)), leader.GetPeer(), timeout, request, controllerCheckInterval, func() bool {
-		return watcher.GetMap().Controller == leader.Incarnation
+	return method.CallWhile(endpoint.WithRelays(clustermap.ListRelays(watcher)), planner.GetPeer(), timeout, request, plannerCheckInterval, func() bool {
+		return watcher.GetMap().GetPlanner() == planner.Incarnation
 	})
 }
 
-// findController returns the member that runs the controller, or nil. current may be nil.
-func findController(current *clustermap.Map) *clustermap.Member {
+// findPlanner returns the planner, or nil. current may be nil.
+func findPlanner(current *clustermap.Map) *clustermap.Member {
 	if current == nil {
 		return nil
 	}
-	return current.FindMember(current.Controller)
+	return current.FindMember(current.GetPlanner())
 }

@@ -1,7 +1,7 @@
 // Package collector removes expired and evicted objects, and reclaims the space of all
 // dead data. It runs on every metadata server, and stores only the marks of cache hits outside the cluster map.
 //
-// On the server that runs the controller, the bucket planner raises the cutoffs that remove
+// On the server that the map names as the planner, the bucket planner raises the cutoffs that remove
 // objects (R20). The volume planner condemns mostly dead volumes, and removes a condemned
 // volume from the map once R19 allows it. Storage servers then delete it.
 //
@@ -123,12 +123,6 @@ type DataStore interface {
 	Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error)
 }
 
-// Controller is the part of a *controller.Controller that the planner uses.
-type Controller interface {
-	// Submit publishes the next map as transition leaves it, or fails if this server does not lead.
-	Submit(transition func(*clustermap.Draft)) (*clustermap.Map, error)
-}
-
 // Dependencies is a Collector's access to the outside.
 type Dependencies struct {
 	Endpoint rpc.Endpoint
@@ -138,7 +132,8 @@ type Dependencies struct {
 	Backend backend.Backend
 	// Data may write to the space that full storage servers keep for relocation, and RefreshData may not.
 	Data, RefreshData DataStore
-	Controller        Controller
+	// Submit publishes the next map as transition leaves it, or fails if this server is not the planner. transition may run several times.
+	Submit func(transition func(*clustermap.Draft)) (*clustermap.Map, error)
 	// Name is the metadata server's node name.
 	Name   string
 	Logger *slog.Logger
@@ -159,7 +154,7 @@ type Statistics struct {
 	CondemnedVolumeCount int64
 	RemovedVolumeCount   int64
 
-	// Gauges over all volumes, for one copy. They are 0 except on the controller's server.
+	// Gauges over all volumes, for one copy. They are 0 except on the planner.
 	StoredBytes int64
 	LiveBytes   int64
 	// RemovalLag is how long the oldest condemned volume has waited, or the counts of some shard have been overdue.
@@ -222,7 +217,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Col
 	evacuator := newRelocator(shared, scans, wakeReporter)
 	wakeRelocator := sched.RunPeriodically(ctx, runtime, options.Interval, evacuator.evacuateVolumes)
 	sched.RunPeriodically(ctx, runtime, options.Interval, evacuator.newConverter().convertVolumes)
-	notifyOnChange(dependencies.Watcher, getControllerID, wakeReporter)
+	notifyOnChange(dependencies.Watcher, getPlannerID, wakeReporter)
 	notifyOnChange(dependencies.Watcher, getLastCondemnation, wakeReporter, wakeRelocator)
 	sched.RunPeriodically(ctx, runtime, options.Interval, func() {
 		uploads.evictUploads()
@@ -239,7 +234,7 @@ func (c *Collector) Stop(timeout time.Duration) {
 	}
 }
 
-// GetUsage returns the usage of every bucket if the server runs the controller, and otherwise an empty result.
+// GetUsage returns the usage of every bucket if the server is the planner, and otherwise an empty result.
 func (c *Collector) GetUsage() *Usage { return c.buckets.getUsage() }
 
 // GetStatistics returns the current counters and gauges.
@@ -261,10 +256,10 @@ func (c *Collector) GetStatistics() Statistics {
 	}
 }
 
-// isLeading reports whether current, which may be nil, names this server as the controller.
-func (e *environment) isLeading(current *clustermap.Map) bool {
-	leader := findController(current)
-	return leader != nil && leader.Name == e.Name
+// isPlanner reports whether current, which may be nil, names this server as the planner.
+func (e *environment) isPlanner(current *clustermap.Map) bool {
+	planner := findPlanner(current)
+	return planner != nil && planner.Name == e.Name
 }
 
 // recordFailure counts and logs an error after which a later round tries again.

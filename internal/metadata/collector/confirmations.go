@@ -61,11 +61,11 @@ func (p *volumePlanner) removeVolumes() {
 		return
 	}
 	removable := p.confirmations.listRemovable(current)
-	if len(removable) == 0 || !p.isLeading(current) {
+	if len(removable) == 0 || !p.isPlanner(current) {
 		return
 	}
 	var removedCount int
-	_, err := p.Controller.Submit(func(draft *clustermap.Draft) {
+	_, err := p.Submit(func(draft *clustermap.Draft) {
 		previousCount := draft.Volumes.CountVolumes()
 		draft.RemoveVolumes(removable...)
 		removedCount = previousCount - draft.Volumes.CountVolumes()

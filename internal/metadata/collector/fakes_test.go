@@ -112,7 +112,7 @@ func runFakeCluster(t *testing.T, options Options, scenario func(*fakeCluster)) 
 				process:         process,
 			}
 			c.owners[index], owner.collector = owner, Start(context.Background(), Dependencies{
-				Endpoint: process.GetEndpoint(), Watcher: owner.watcher, Owner: owner, Backend: backendtest.NewMemory(), Data: c, Controller: c,
+				Endpoint: process.GetEndpoint(), Watcher: owner.watcher, Owner: owner, Backend: backendtest.NewMemory(), Data: c, Submit: c.Submit,
 				Name: member.Name, Logger: slog.New(slog.DiscardHandler),
 			}, options)
 		}

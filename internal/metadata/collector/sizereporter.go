@@ -25,7 +25,7 @@ const (
 // Between two full reports it sends partial ones, whose cost depends on the writes since the last report and not on the number of buckets.
 type sizeReporter struct {
 	*environment
-	// synchronizedWith is the controller that has answered a full report and all later ones with complete totals, or 0.
+	// synchronizedWith is the planner that has answered a full report and all later ones with complete totals, or 0.
 	synchronizedWith clustermap.IncarnationID
 	// clockOffset is a lower bound on the Runtime.Now of synchronizedWith minus the local one.
 	clockOffset time.Duration
@@ -38,12 +38,12 @@ func startSizeReporter(shared *environment) sched.Signal {
 	r, runtime := &sizeReporter{environment: shared}, shared.Endpoint.Runtime
 	wake := runtime.NewSignal()
 	r.Owner.SetQuotaListener(wake.Notify)
-	notifyOnChange(r.Watcher, getControllerID, wake)
+	notifyOnChange(r.Watcher, getPlannerID, wake)
 	runtime.Go(func() {
 		for r.ctx.Err() == nil {
 			timeout := r.options.getBucketInterval()
 			if current := r.Watcher.GetMap(); current != nil {
-				r.reportSizes(current.Controller)
+				r.reportSizes(current.GetPlanner())
 				timeout = min(timeout, max(0, r.nextFullReportAt-runtime.Now()))
 			}
 			wake.Wait(timeout)
@@ -52,11 +52,11 @@ func startSizeReporter(shared *environment) sched.Signal {
 	return wake
 }
 
-func (r *sizeReporter) reportSizes(controller clustermap.IncarnationID) {
+func (r *sizeReporter) reportSizes(planner clustermap.IncarnationID) {
 	runtime, isReported := r.Endpoint.Runtime, map[clustermap.ShardID]bool{}
 	start := runtime.Now()
 	report := &sizeReport{Server: r.Name}
-	if controller != 0 && controller == r.synchronizedWith {
+	if planner != 0 && planner == r.synchronizedWith {
 		report.IsPartial, report.ReadAt = start < r.nextFullReportAt, start+r.clockOffset
 	}
 	r.Owner.ReadBucketSizes(report.IsPartial, func(shard metadata.ShardStatus, sizes []usage.BucketSize) {
@@ -77,7 +77,7 @@ func (r *sizeReporter) reportSizes(controller clustermap.IncarnationID) {
 			return nil, false
 		}
 		if reply.IsComplete {
-			r.synchronizedWith, r.clockOffset, totalsAge = controller, reply.RepliedAt-runtime.Now(), reply.Age
+			r.synchronizedWith, r.clockOffset, totalsAge = planner, reply.RepliedAt-runtime.Now(), reply.Age
 		}
 		// A new process takes the deferral with the estimate. One of its own would let each restart renew the wait.
 		if end := sentAt + reply.RemainingDeferral; end > sentAt && r.deferralEnd.CompareAndSwap(0, int64(end)) {

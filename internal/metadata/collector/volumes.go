@@ -16,7 +16,7 @@ import (
 // statusConcurrency limits the requests for volume sizes that are in flight.
 const statusConcurrency = 32
 
-// volumePlanner seals, condemns and removes volumes while its server runs the controller.
+// volumePlanner seals, condemns and removes volumes while its server is the planner.
 type volumePlanner struct {
 	*environment
 	confirmations confirmationTable
@@ -43,7 +43,7 @@ func startVolumePlanner(shared *environment) {
 	p.wakeRemoval = sched.RunPeriodically(p.ctx, p.Endpoint.Runtime, p.options.Interval, p.removeVolumes)
 	reportUsage.Handle(p.Endpoint, p.handleUsageReport)
 	reportUploads.Handle(p.Endpoint, p.handleUploadReport)
-	notifyOnChange(p.Watcher, getControllerID, sched.RunPeriodically(p.ctx, p.Endpoint.Runtime, p.options.Interval, p.runRound))
+	notifyOnChange(p.Watcher, getPlannerID, sched.RunPeriodically(p.ctx, p.Endpoint.Runtime, p.options.Interval, p.runRound))
 }
 
 func (p *volumePlanner) handleUsageReport(report *usageReport) (*usageReply, error) {
@@ -88,7 +88,7 @@ func (p *volumePlanner) endTerm() {
 
 func (p *volumePlanner) runRound() {
 	current := p.Watcher.GetMap()
-	if !p.isLeading(current) {
+	if !p.isPlanner(current) {
 		p.endTerm()
 		return
 	}
@@ -132,7 +132,7 @@ func (p *volumePlanner) publishPlan(current *clustermap.Map, counts *volumeCount
 	if p.counters.storedBytes.Store(next.storedBytes); len(next.sealed)+len(next.condemned) == 0 && !next.conversion.changesMap() {
 		return true
 	}
-	if _, err := p.Controller.Submit(next.applyPlan); err != nil {
+	if _, err := p.Submit(next.applyPlan); err != nil {
 		p.recordFailure(slog.LevelInfo, "publishing condemned volumes failed", err)
 		return false
 	}

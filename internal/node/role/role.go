@@ -114,10 +114,10 @@ func getWatcherOptions(environment Environment, options Options) mapstore.Option
 	return options.Watcher
 }
 
-// startRelayingFollower is StartFollower for a role that can work while only the metadata servers reach the backend.
+// startRelayingFollower is StartFollower for a role that takes its maps from the metadata servers.
 // actsOnMap reports whether the role uses its argument for more than its own registration.
 func startRelayingFollower(ctx context.Context, environment Environment, options Options, actsOnMap func(*clustermap.Map) bool) Follower {
-	watcher := mapstore.NewRelayingWatcher(ctx, environment.Endpoint, environment.Backend, getWatcherOptions(environment, options), environment.Logger)
+	watcher := mapstore.NewFollowingWatcher(ctx, environment.Endpoint, environment.Node.GetPeer(), environment.Backend, getWatcherOptions(environment, options), environment.Logger)
 	if environment.BackendClient != nil {
 		NewHistoryCheck(environment, options).StartFollowing(ctx, func() bool { return watcher.GetMap() != nil && actsOnMap(watcher.GetMap()) })
 	}
@@ -156,7 +156,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 		environment.BackendClient.GetDirectory().ServeHints()
 	}
 	identity.ServeWatcher(environment.Endpoint, started.Watcher)
-	mapstore.HandleRelayedReads(environment.Endpoint, environment.Backend)
+	mapstore.ServeFollowers(environment.Endpoint, started.Watcher, environment.Backend)
 	var recordChange func()
 	if environment.BackendClient != nil {
 		publisher := startPublisher(ctx, environment, started.Watcher, &server, options)
@@ -187,7 +187,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 		return slices.Concat(patchData.GetStreamingVolumes(), refreshData.GetStreamingVolumes(), relocationData.GetStreamingVolumes())
 	}, options.Collector, environment.Logger)
 	started.Collector = collector.Start(ctx, collector.Dependencies{
-		Endpoint: environment.Endpoint, Watcher: started.Watcher, Owner: started.Server, Backend: environment.Backend, Controller: started.Controller,
+		Endpoint: environment.Endpoint, Watcher: started.Watcher, Owner: started.Server, Backend: environment.Backend, Submit: started.Controller.SubmitPlanned,
 		Data: relocationData, RefreshData: refreshData,
 		Name: environment.Node.Name, Logger: environment.Logger,
 	}, options.Collector)
@@ -264,7 +264,7 @@ func StartStorage(ctx context.Context, environment Environment, disk storage.Dis
 		Watcher:  started.Watcher, Disk: disk, Name: environment.Node.Name, BootID: bootID, Logger: environment.Logger,
 	}, options.Storage)
 	started.Registration = started.ControllerClient.StartStorageRegistration(ctx, controllerclient.StorageProcess{
-		Node: environment.Node, BootID: bootID, Disk: diskIdentity, Exit: environment.Exit,
+		Node: environment.Node, BootID: bootID, Disk: diskIdentity, Server: started.Server, Exit: environment.Exit,
 	})
 	return started
 }

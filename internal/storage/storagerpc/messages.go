@@ -49,7 +49,7 @@ var (
 	Seal = rpc.NewMethod[SealRequest, SealReply]("storage.seal", rpc.LaneBackground)
 	// Restore adds the valid ones of the records to a sealed replica, and replies after they are synced.
 	Restore = rpc.NewMethod[AppendRequest, rpc.Empty]("storage.restore", rpc.LaneBackground)
-	// Copy starts or polls the copy of a sealed volume to the called server. It
+	// Copy starts the copy of a sealed volume to the called server, or returns its result. It
 	// returns the error of a failed attempt once; the next call starts another.
 	Copy = rpc.NewMethod[CopyRequest, CopyReply]("storage.copy", rpc.LaneInteractive)
 )
@@ -149,6 +149,8 @@ type StatusRequest struct {
 // Status is the state of one storage server.
 type Status struct {
 	BootID clustermap.BootID
+	// Sequence orders the statuses of one boot.
+	Sequence uint64
 	// Ready is set once the server has read a map that lists BootID, and sealed the volumes in it.
 	Ready      bool
 	MapVersion clustermap.Version
@@ -208,6 +210,9 @@ type VolumeStatus struct {
 	MayBeCollected bool
 	// IncompleteFor is how long this process has had the replica listed, and damaged or not caught up.
 	IncompleteFor time.Duration
+	// IsCopying is set with Unlisted while the copy runs. ExpectedBytes is its final size, if that is known.
+	IsCopying     bool  `msg:",omitempty"`
+	ExpectedBytes int64 `msg:",omitempty"`
 }
 
 // SealRequest names a volume that the map of MapVersion lists.

@@ -1104,10 +1104,13 @@ func (z SealRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 15
+	// map header, size 16
 	// string "BootID"
-	o = append(o, 0x8f, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = append(o, 0xde, 0x0, 0x10, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.BootID))
+	// string "Sequence"
+	o = append(o, 0xa8, 0x53, 0x65, 0x71, 0x75, 0x65, 0x6e, 0x63, 0x65)
+	o = msgp.AppendUint64(o, z.Sequence)
 	// string "Ready"
 	o = append(o, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x79)
 	o = msgp.AppendBool(o, z.Ready)
@@ -1196,6 +1199,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 				z.BootID = clustermap.BootID(zb0002)
+			}
+		case "Sequence":
+			z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sequence")
+				return
 			}
 		case "Ready":
 			z.Ready, bts, err = msgp.ReadBoolBytes(bts)
@@ -1366,7 +1375,7 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 20 + msgp.Int64Size + 12 + msgp.Int64Size + 10 + msgp.Int64Size + 18 + msgp.IntSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 8 + msgp.ArrayHeaderSize
+	s = 3 + 7 + msgp.Uint64Size + 9 + msgp.Uint64Size + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 20 + msgp.Int64Size + 12 + msgp.Int64Size + 10 + msgp.Int64Size + 18 + msgp.IntSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Volumes {
 		s += z.Volumes[za0001].Msgsize()
 	}
@@ -1442,8 +1451,8 @@ func (z StatusRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VolumeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	o = msgp.AppendInt64(o, z.UsedBytes)
 	o = msgp.AppendBool(o, z.Full)
@@ -1456,6 +1465,8 @@ func (z *VolumeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Unrepairable)
 	o = msgp.AppendBool(o, z.MayBeCollected)
 	o = msgp.AppendDuration(o, z.IncompleteFor)
+	o = msgp.AppendBool(o, z.IsCopying)
+	o = msgp.AppendInt64(o, z.ExpectedBytes)
 	return
 }
 
@@ -1568,6 +1579,22 @@ func (z *VolumeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsCopying, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCopying")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ExpectedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpectedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1582,6 +1609,6 @@ func (z *VolumeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VolumeStatus) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size
 	return
 }
