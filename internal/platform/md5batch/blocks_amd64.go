@@ -6,7 +6,11 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-var hasVectorUnit = cpu.X86.HasAVX512F && cpu.X86.HasAVX512VL
+var (
+	hasVectorUnit = cpu.X86.HasAVX2
+	// hasTernaryLogic selects the kernel whose steps have four dependent instructions, and not five or six.
+	hasTernaryLogic = cpu.X86.HasAVX512F && cpu.X86.HasAVX512VL
+)
 
 // sines is the table T of RFC 1321.
 var sines = func() (table [64]uint32) {
@@ -18,8 +22,15 @@ var sines = func() (table [64]uint32) {
 
 // hashBlocks adds length bytes from each of blocks to its lane of states. length is a positive multiple of md5.BlockSize.
 func hashBlocks(states *[4][laneCount]uint32, blocks *[laneCount]*byte, length int) {
-	hashBlocksAVX512(states, blocks, length, &sines)
+	if hasTernaryLogic {
+		hashBlocksAVX512(states, blocks, length, &sines)
+	} else {
+		hashBlocksAVX2(states, blocks, length, &sines)
+	}
 }
 
 //go:noescape
 func hashBlocksAVX512(states *[4][laneCount]uint32, blocks *[laneCount]*byte, length int, sines *[64]uint32)
+
+//go:noescape
+func hashBlocksAVX2(states *[4][laneCount]uint32, blocks *[laneCount]*byte, length int, sines *[64]uint32)
