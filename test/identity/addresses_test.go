@@ -31,7 +31,7 @@ func (f *fixture) changePorts(processes ...*localcluster.Process) {
 // This is the procedure of docs/identity.md.
 func TestEveryAddressChangesInARollingRestart(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{})
+	f := startCollectingFixture(t, localcluster.Options{})
 	ordered := slices.Concat(f.GetProcesses(config.RoleBackend), f.GetProcesses(config.RoleStorage), f.GetProcesses(config.RoleMetadata), f.GetProcesses(config.RoleGateway))
 	for _, processes := range [][]*localcluster.Process{ordered[1:], ordered[:1]} {
 		f.changePorts(processes...)
@@ -46,7 +46,7 @@ func TestEveryAddressChangesInARollingRestart(t *testing.T) {
 
 func TestGatewayStartsBeforeTheMetadataServersMoveToTheirNewAddresses(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{})
+	f := startCollectingFixture(t, localcluster.Options{})
 	f.changePorts(f.GetProcesses(config.RoleMetadata)...)
 	f.Restart(f.GetProcesses(config.RoleGateway)[0])
 	f.requireObjects()
@@ -55,7 +55,7 @@ func TestGatewayStartsBeforeTheMetadataServersMoveToTheirNewAddresses(t *testing
 // Its file predates the moves of two of the three witnesses.
 func TestMetadataServerFindsTheWitnessesAtTheAddressesInTheMap(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{MetadataServers: 1})
+	f := startCollectingFixture(t, localcluster.Options{MetadataServers: 1})
 	for _, process := range f.GetProcesses(config.RoleStorage)[1:] {
 		process.Kill()
 		f.waitForStorageAddress(f.startVariant(process.Name, moveNode(t, process.DataDirectory)))

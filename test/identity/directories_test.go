@@ -16,7 +16,7 @@ import (
 
 func TestCopiedStorageDirectoryNeverRunsBesideTheOriginal(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{})
+	f := startCollectingFixture(t, localcluster.Options{})
 	original := f.FindProcess("storage-1")
 	original.Pause()
 	copyPath := f.copyDirectory(original.DataDirectory)
@@ -38,7 +38,7 @@ func TestCopiedStorageDirectoryNeverRunsBesideTheOriginal(t *testing.T) {
 
 func TestSwappedDirectoriesAreRefused(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{})
+	f := startCollectingFixture(t, localcluster.Options{})
 	for _, names := range [][2]string{{"storage-1", "storage-2"}, {"backend-1", "backend-2"}, {"storage-3", "backend-3"}} {
 		first, second := f.FindProcess(names[0]), f.FindProcess(names[1])
 		swapDirectories := func() {
@@ -62,7 +62,7 @@ func TestSwappedDirectoriesAreRefused(t *testing.T) {
 
 func TestMissingStorageDirectoriesNeverReplaceTheLastCopy(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{})
+	f := startCollectingFixture(t, localcluster.Options{})
 	mount := f.unmountDisks(f.GetProcesses(config.RoleStorage)...)
 	f.startStopped()
 	f.waitForProblem(admin.KindNameRefused, "mount the current disk of either server")
@@ -94,7 +94,7 @@ func TestNoMapFormsOnMissingBackendDirectories(t *testing.T) {
 	for _, backend := range []string{config.BackendOrdered, config.BackendWideColumn} {
 		t.Run(backend, func(t *testing.T) {
 			t.Parallel()
-			f := startFixture(t, localcluster.Options{Backend: backend})
+			f := startCollectingFixture(t, localcluster.Options{Backend: backend})
 			f.requireRecoveryFromMissingBackends(3, "the data_dir of every backend server is empty")
 			f.KillAll()
 			f.requireRecoveryFromMissingBackends(3, "the data_dir of every backend server is empty")
@@ -109,7 +109,7 @@ func TestReplicaSetWaitsForItsOwnDisks(t *testing.T) {
 	for backend, serverCount := range map[string]int{config.BackendOrdered: 6, config.BackendWideColumn: 4} {
 		t.Run(backend, func(t *testing.T) {
 			t.Parallel()
-			f := startFixture(t, localcluster.Options{Backend: backend, BackendServers: serverCount})
+			f := startCollectingFixture(t, localcluster.Options{Backend: backend, BackendServers: serverCount})
 			f.FindProcess("backend-3").Kill()
 			f.createObjects()
 			f.KillAll()

@@ -64,6 +64,18 @@ func startFixture(t *testing.T, options localcluster.Options) *fixture {
 	return f
 }
 
+// startCollectingFixture is startFixture with prompt collection, for the tests that lose and roll back no disk.
+func startCollectingFixture(t *testing.T, options localcluster.Options) *fixture {
+	t.Helper()
+	configure := options.Configure
+	options.Configure = func(settings *config.Config) {
+		if settings.Collection.Interval, settings.Collection.GracePeriod = "200ms", "1s"; configure != nil {
+			configure(settings)
+		}
+	}
+	return startFixture(t, options)
+}
+
 func buildBody(key string) []byte { return []byte(strings.Repeat(key, 8192/len(key))) }
 
 func (f *fixture) createObjects() {

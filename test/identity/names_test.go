@@ -13,7 +13,7 @@ import (
 
 func TestReplacedStorageProcessExitsAndNeverRegainsItsName(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{Configure: func(settings *config.Config) { settings.Cluster.RepairDelay = "5s" }})
+	f := startCollectingFixture(t, localcluster.Options{Configure: func(settings *config.Config) { settings.Cluster.RepairDelay = "5s" }})
 	original := f.FindProcess("storage-1")
 	original.Pause()
 	replacement := f.startVariant(original.Name, moveNode(t, t.TempDir()))
@@ -48,7 +48,7 @@ func TestReplacedStorageProcessExitsAndNeverRegainsItsName(t *testing.T) {
 
 func TestNodeAtReusedAddressAnswersNoCallForItsPredecessor(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{Configure: func(settings *config.Config) { settings.Cluster.RepairDelay = "3s" }})
+	f := startCollectingFixture(t, localcluster.Options{Configure: func(settings *config.Config) { settings.Cluster.RepairDelay = "3s" }})
 	f.FindProcess("storage-3").Kill()
 	successor := f.startVariant("storage-3", func(_ *config.Config, node *config.Node) {
 		node.Name, node.Host, node.DataDirectory = "storage-4", "another-host", t.TempDir()
@@ -63,7 +63,7 @@ func TestNodeAtReusedAddressAnswersNoCallForItsPredecessor(t *testing.T) {
 
 func TestSecondProcessWithOneNameExits(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{})
+	f := startCollectingFixture(t, localcluster.Options{})
 	for _, name := range []string{"gateway-1", "metadata-1", "metadata-2", "metadata-3", "storage-1"} {
 		original, duplicate := f.FindProcess(name), f.startVariant(name, moveNode(t, t.TempDir()))
 		f.waitForExit(duplicate, "belongs to the process that runs at "+original.Address)
@@ -76,7 +76,7 @@ func TestSecondProcessWithOneNameExits(t *testing.T) {
 
 func TestReplacedMetadataProcessExits(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{})
+	f := startCollectingFixture(t, localcluster.Options{})
 	original := f.FindController()
 	original.Pause()
 	replacement := f.startVariant(original.Name, moveNode(t, t.TempDir()))
@@ -90,7 +90,7 @@ func TestReplacedMetadataProcessExits(t *testing.T) {
 
 func TestStatusNamesEachDifferenceOfConfiguration(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{})
+	f := startCollectingFixture(t, localcluster.Options{})
 	f.FindProcess("metadata-2").Kill()
 	changed := f.startVariant("metadata-2", func(settings *config.Config, _ *config.Node) {
 		settings.Cluster.RetryWindow, settings.Cluster.LeaseDuration, settings.Cluster.ShardCount = "10m", "2000ms", 7

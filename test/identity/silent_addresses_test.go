@@ -14,7 +14,7 @@ import (
 // After the loss of a site, the map lists addresses that neither answer nor refuse a connection.
 func TestClusterStartsAtNewAddressesWhileTheOldOnesAreSilent(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{MetadataServers: 3})
+	f := startCollectingFixture(t, localcluster.Options{MetadataServers: 3})
 	for _, process := range f.Processes {
 		process.Kill()
 	}
