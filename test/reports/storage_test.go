@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,6 +47,7 @@ func TestReportsOfFailedStorageServers(t *testing.T) {
 	first, second := f.FindProcess(copies[0].Server), f.FindProcess(copies[1].Server)
 	volumeCount, gateway := f.countVolumes(first.Name), f.scrape("gateway")
 
+	killedAt := time.Now()
 	first.Kill()
 	require.False(t, f.GetAdminClient().ReadStatus().FindNode(second.Name).SafeToStop, "the advice must not wait for the controller to notice")
 	f.requireValues("metadata", bounds{
@@ -53,7 +55,13 @@ func TestReportsOfFailedStorageServers(t *testing.T) {
 		"tenure_controller_unavailable_volumes": expectExactly(0), "tenure_controller_pending_copies": expectExactly(0),
 	})
 	f.requireValues("metadata", bounds{`tenure_map_volumes{state="sealed"}`: expectAtLeast(volumeCount)})
-	require.Regexp(t, `waits for repair_delay, and starts in \d+m`, f.waitForProblem(admin.KindRepairDelayed, first.Name).FormatProblems())
+	problems, repairDelay := f.waitForProblem(admin.KindRepairDelayed, first.Name).FormatProblems(), f.Config.Cluster.RepairDelay.GetValue()
+	_, printedDelay, _ := strings.Cut(problems, "waits for repair_delay, and starts in ")
+	printedDelay, _, _ = strings.Cut(printedDelay, " ")
+	remainingDelay, err := time.ParseDuration(printedDelay)
+	require.NoError(t, err, problems)
+	require.LessOrEqual(t, remainingDelay, repairDelay)
+	require.GreaterOrEqual(t, remainingDelay, (repairDelay - time.Since(killedAt)).Truncate(time.Second))
 
 	second.Kill()
 	f.requireValues("metadata", bounds{"tenure_controller_down_storage_servers": expectExactly(2), "tenure_controller_unavailable_volumes": expectBetween(1, volumeCount)})
