@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -225,7 +224,7 @@ func TestSnapshotsLoseNoWriteWhoseWitnessesStartLate(t *testing.T) {
 	f.KillAll()
 	mountSnapshots()
 	f.startAllExcept(servers[1:]...)
-	time.Sleep(startDelay)
+	f.letNodesRun(startDelay)
 	f.requireNoWrongAnswer()
 	f.startStopped()
 	f.requireRefusalOrEveryObject()

@@ -3,7 +3,6 @@ package identity
 import (
 	"net"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,7 +31,7 @@ func TestClusterStartsAtNewAddressesWhileTheOldOnesAreSilent(t *testing.T) {
 			require.NoError(t, process.Start())
 		}
 	}
-	time.Sleep(6 * time.Second)
+	f.letNodesRun(2 * startDelay)
 	f.startStopped()
 	for _, process := range f.Processes {
 		f.waitUntilReady(process)

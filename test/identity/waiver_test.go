@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -159,11 +158,11 @@ func TestStatusAdvisesNoRecoveryOnceTheCurrentDisksAreBack(t *testing.T) {
 	mountCurrent := mountSnapshots()
 	f.startAllExcept(silent...)
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
-	time.Sleep(startDelay)
+	f.letNodesRun(startDelay)
 	mountCurrent()
 	f.startAllExcept(silent...)
 	f.waitForProblem(admin.KindNodeNotReady, "run 'tenure witness waive storage-1 storage-2'")
-	time.Sleep(startDelay)
+	f.letNodesRun(startDelay)
 	f.WaitForState("no problem names a recovery", func() (bool, any) {
 		problems := f.GetAdminClient().ReadStatus().FormatProblems()
 		return !strings.Contains(problems, "tenure recover"), problems
