@@ -3,11 +3,14 @@ package space_test
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cli/localcluster/sdktest"
 )
 
 func TestAbandonedUploadsCannotMakeACacheExceedItsSize(t *testing.T) {
@@ -50,9 +53,12 @@ func TestIdleUploadStaysInACacheThatHasRoom(t *testing.T) {
 	s.runCommand("bucket", "set", bucketName, "--yes", "--cache-size", "4MiB", "--cache-min-age", "1s", "--expire-after", "1s")
 	idle := s.startUpload("idle", partBytes)
 	for range 2 { // The second round lasts for several scans of the uploads, after a cutoff has passed the part.
-		_, err := s.putObject("expiring", partBytes)
+		etag, err := s.putObject("expiring", partBytes)
 		require.NoError(t, err)
-		s.waitUntil("the object is counted", func() bool { return s.readUsage().Objects == 1 })
+		// The object is counted for about a second, which a slow poll can miss.
+		s.waitUntil("the object is counted or deleted", func() bool {
+			return s.readUsage().Objects == 1 || sdktest.GetStatusCode(s.verifyObject("expiring", partBytes, etag)) == http.StatusNotFound
+		})
 		s.waitUntil("the object has expired", func() bool { return s.readUsage().Objects == 0 })
 	}
 	_, err := s.client.CompleteMultipartUpload(t.Context(), idle)
