@@ -55,6 +55,7 @@ type Controller struct {
 	options      Options
 	router       *controllerrpc.Router
 	detector     *detector
+	preparer     *takeoverPreparer
 	counters     counters
 	// term is nil while this process does not lead.
 	term atomic.Pointer[term]
@@ -72,8 +73,9 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Con
 	c := &Controller{
 		dependencies: dependencies, runtime: runtime, options: options, router: controllerrpc.NewRouter(endpoint, dependencies.Watcher),
 		wakeElection: runtime.NewSignal(), wakeReporter: runtime.NewSignal(),
+		preparer: &takeoverPreparer{endpoint: endpoint, preparedAt: map[clustermap.IncarnationID]time.Duration{}},
 	}
-	c.detector = newDetector(dependencies, &c.options, c.findTermMap, c.notifyObservation)
+	c.detector = newDetector(dependencies, options.getTiming(), c.findTermMap, c.notifyObservation)
 	serveOwner(endpoint, dependencies.Owner)
 	controllerrpc.ServeNode(endpoint, dependencies.Node)
 	controllerrpc.HandleAnnouncements(endpoint, dependencies.Watcher)
@@ -91,16 +93,15 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Con
 	runtime.Go(func() { c.detector.runObservations(ctx) })
 	candidate := &candidacy{
 		runtime: runtime, watcher: dependencies.Watcher, node: dependencies.Node, options: &c.options, detector: c.detector,
-		wake: c.wakeElection, runCampaign: c.runCampaign, versionSeenAt: runtime.Now(),
+		preparer: c.preparer, wake: c.wakeElection, runCampaign: c.runCampaign, versionSeenAt: runtime.Now(),
 	}
 	runtime.Go(func() { candidate.runElections(ctx) })
 	runtime.Go(func() { c.runReports(ctx) })
 	return c
 }
 
-// serveOwner registers the calls with which gateways and the elected controller observe or prepare owner.
+// serveOwner registers the calls with which the elected controller observes or prepares owner.
 func serveOwner(endpoint rpc.Endpoint, owner Owner) {
-	controllerrpc.Ping.HandleInline(endpoint, func(request *rpc.Empty, respond func(*rpc.Empty, error)) { respond(request, nil) })
 	controllerrpc.GetShardLoads.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*controllerrpc.ShardLoads, error)) {
 		var loads controllerrpc.ShardLoads
 		owner.VisitShardLoads(func(shard clustermap.ShardID, epoch clustermap.Version, requestCount uint64) {
@@ -115,7 +116,7 @@ func serveOwner(endpoint rpc.Endpoint, owner Owner) {
 }
 
 // runCampaign runs an election and, if it is won, the whole term. known is the newest map, or nil.
-func (c *Controller) runCampaign(ctx context.Context, known *clustermap.Map, penaltyUntil time.Duration) campaignResult {
+func (c *Controller) runCampaign(ctx context.Context, known *clustermap.Map, reason string) campaignResult {
 	logger, self, startedAt := c.dependencies.Logger, c.detector.getSelf(), c.runtime.Now()
 	writer, err := mapstore.Elect(c.runtime, c.dependencies.Backend, self, known)
 	if err != nil {
@@ -123,7 +124,7 @@ func (c *Controller) runCampaign(ctx context.Context, known *clustermap.Map, pen
 		return campaignResult{}
 	}
 	elected := newTerm(c.dependencies, &c.options, c.detector, &c.counters, writer, self)
-	elected.ownership.penaltyUntil, elected.isCutOffFromStorage = penaltyUntil, c.isCutOffFromStorage
+	elected.ownership.preparer = c.preparer
 	result := campaignResult{endReason: elected.commitFirstMap(known)}
 	result.electionDuration = c.runtime.Now() - startedAt
 	if result.endReason != nil {
@@ -131,14 +132,13 @@ func (c *Controller) runCampaign(ctx context.Context, known *clustermap.Map, pen
 		return result
 	}
 	c.counters.electionCount.Add(1)
-	logger.Info("elected as the controller", "map_version", elected.getMap().Version)
+	logger.Info("elected as the controller", "map_version", elected.getMap().Version, "reason", reason)
 	c.term.Store(elected)
 	c.detector.wake.Notify()
 	c.wakeReporter.Notify()
 	result.endReason = elected.runUntilEnd(ctx)
 	c.term.Store(nil)
 	logger.Info("no longer the controller", "reason", result.endReason)
-	result.members = elected.getMap().Members
 	return result
 }
 
@@ -238,6 +238,9 @@ func (c *Controller) buildReport() *controllerrpc.MemberReport {
 }
 
 func (c *Controller) handleRequest(request *controllerrpc.Request) (*controllerrpc.Reply, error) {
+	if request.Gateway != nil {
+		c.detector.arbiter.RecordGatewayCall()
+	}
 	if request.IsForPlanner() {
 		return c.handlePlannerRequest(request)
 	}

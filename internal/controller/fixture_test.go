@@ -18,6 +18,7 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/mapstore"
+	"tenure/internal/cluster/quorum"
 	"tenure/internal/controller"
 	"tenure/internal/controller/client"
 	"tenure/internal/controller/controllerrpc"
@@ -219,12 +220,13 @@ func (c *cluster) waitForMap(timeout time.Duration, description string, predicat
 	}
 }
 
-// waitUntilBalanced waits until ownerCount members serve equal shares of all shards.
+// waitUntilBalanced waits until ownerCount members are dedicated, or serve equal shares of all shards.
 func (c *cluster) waitUntilBalanced(timeout time.Duration, ownerCount int) {
 	c.t.Helper()
 	c.waitForMap(timeout, "shards are not balanced", func(current *clustermap.Map) bool {
 		counts := slices.Collect(maps.Values(current.CountShards()))
-		return len(counts) == ownerCount && slices.Max(counts)-slices.Min(counts) <= 1 && !slices.ContainsFunc(current.Shards, func(shard clustermap.Shard) bool {
+		dedicated := quorum.CountVotes(current.Members, func(member clustermap.Member) bool { return member.Dedicated })
+		return len(counts)+dedicated.Count == ownerCount && slices.Max(counts)-slices.Min(counts) <= 1 && !slices.ContainsFunc(current.Shards, func(shard clustermap.Shard) bool {
 			return shard.Releasing || shard.Source.Kind != clustermap.SourceOpened
 		})
 	})

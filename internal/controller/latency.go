@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/quorum"
 	"tenure/internal/controller/controllerrpc"
 )
 
@@ -101,16 +102,14 @@ func (s latencySummary) countLateSeconds() int { return s.countSeconds(math.Smal
 
 // isLateForMajority reports whether most gateways share the late pings, which one slow link does not cause.
 func (s latencySummary) isLateForMajority() bool {
-	agreeingCount := 0
-	for _, observer := range s.observers {
-		agreeingCount += countIf(observer.lateCount >= minLatePingsPerObserver && 4*observer.getLateRatio() >= s.total.getLateRatio())
-	}
-	return 2*agreeingCount > len(s.observers)
+	return quorum.CountVotes(s.observers, func(observer pingBucket) bool {
+		return observer.lateCount >= minLatePingsPerObserver && 4*observer.getLateRatio() >= s.total.getLateRatio()
+	}).IsMajority()
 }
 
 // isLateForOneLink reports whether one of several gateways has late pings for most of the time, and no other has any.
 func (s latencySummary) isLateForOneLink() bool {
-	return len(s.observers) > 1 && 2*s.countLateSeconds() > latencyWindowSeconds &&
+	return len(s.observers) > 1 && quorum.Tally{Count: s.countLateSeconds(), Total: latencyWindowSeconds}.IsMajority() &&
 		slices.ContainsFunc(s.observers, func(observer pingBucket) bool { return observer.lateCount == s.total.lateCount })
 }
 

@@ -13,7 +13,6 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller"
 	"tenure/internal/object"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/backendmodel"
 	"tenure/internal/simulation/simulator"
@@ -247,7 +246,7 @@ func checkRecovery(c *cluster) error {
 // No storage server can call a metadata server, so no arbitration has a winner.
 func TestShardsLeaveAServerWhileOnlyGatewaysReachTheOthers(t *testing.T) {
 	t.Parallel()
-	knownissue.Check(t, 380, findViolation(t, getDefaultShape(), func(c *cluster) error {
+	require.NoError(t, findViolation(t, getDefaultShape(), func(c *cluster) error {
 		for _, name := range c.listAddresses("metadata") {
 			c.cutLinks(name, c.listAddresses("metadata", "storage")...)
 		}
@@ -262,7 +261,7 @@ func TestShardsLeaveAServerWhileOnlyGatewaysReachTheOthers(t *testing.T) {
 // The third metadata server has the votes of two of the three storage hosts in service.
 func TestDrainedStorageServerDoesNotTieAnArbitration(t *testing.T) {
 	t.Parallel()
-	knownissue.Check(t, 380, findViolation(t, shape{metadataCount: 3, storageCount: 4, gatewayCount: 2}, func(c *cluster) error {
+	require.NoError(t, findViolation(t, shape{metadataCount: 3, storageCount: 4, gatewayCount: 2}, func(c *cluster) error {
 		require.NoError(t, c.getClient().DrainServer("storage-3"))
 		c.Sleep(partitionLimit)
 		blockCallsToGroup(c, c.findMember(true), c.findMember(false), "storage-0", "storage-3")
@@ -283,7 +282,7 @@ func TestServerThatNoGatewayReachesTakesNoShards(t *testing.T) {
 // The side with every gateway has one of three metadata servers and two of five storage hosts, so it wins no arbitration.
 func TestShardsLeaveAMajorityThatNoGatewayReaches(t *testing.T) {
 	t.Parallel()
-	knownissue.Check(t, 408, findViolation(t, shape{metadataCount: 3, storageCount: 5, gatewayCount: 2}, func(c *cluster) error {
+	require.NoError(t, findViolation(t, shape{metadataCount: 3, storageCount: 5, gatewayCount: 2}, func(c *cluster) error {
 		cutGroup(c, c.findMember(true), c.findMember(false), "storage-2", "storage-3", "storage-4")
 		return checkRecovery(c)
 	}))
@@ -338,7 +337,7 @@ func TestServerWithACutLinkToAnArbiterReplacesAnOnlyMemberThatAcceptsNoCalls(t *
 			violation = fmt.Errorf("metadata-0 accepts no calls, and still owns %d shards after %s", ownedCount, partitionLimit)
 		}
 	})
-	knownissue.Check(t, 380, violation)
+	require.NoError(t, violation)
 }
 
 // A slow backend stops the age of every lease, so a dead member is not suspected. Arbitrations would add to the load that delays its takeover.

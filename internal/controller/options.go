@@ -3,6 +3,7 @@ package controller
 import (
 	"time"
 
+	"tenure/internal/controller/liveness"
 	"tenure/internal/controller/planner"
 )
 
@@ -62,17 +63,16 @@ func GetDefaultOptions() Options {
 	}
 }
 
-// ticksPerLease is the number of renewals, and of observations, in one lease duration.
-const ticksPerLease = 8
+func (o *Options) getTiming() liveness.Timing { return liveness.Timing{Lease: o.LeaseDuration} }
 
 // getTickInterval returns the interval between two observations of a lease.
-func (o *Options) getTickInterval() time.Duration { return o.LeaseDuration / ticksPerLease }
+func (o *Options) getTickInterval() time.Duration { return o.getTiming().GetTick() }
 
 // getMaxTimeAdvance returns the most that one map adds to the cluster time.
 func (o *Options) getMaxTimeAdvance() time.Duration { return 2 * o.ClusterTimeStep }
 
 // getCallTimeout returns the timeout of a probe, an announcement or a report.
-func (o *Options) getCallTimeout() time.Duration { return o.LeaseDuration / 2 }
+func (o *Options) getCallTimeout() time.Duration { return o.getTiming().GetCallTimeout() }
 
 // getHeartbeatLifetime returns the time after which a gateway without a heartbeat is forgotten.
 func (o *Options) getHeartbeatLifetime() time.Duration { return 2 * o.LeaseDuration }

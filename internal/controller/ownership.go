@@ -3,7 +3,6 @@ package controller
 import (
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,16 +11,14 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/logwitness"
 	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/controller/liveness"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/object"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
 
-// takeoverPreparationInterval limits how often successors read the log of one suspected member.
-const takeoverPreparationInterval = 5 * time.Second
-
-// ownershipManager admits and seals members, and decides which member owns each shard.
+// ownershipManager admits and seals members, and executes the transitions of liveness.Plan.
 type ownershipManager struct {
 	maps     mapPublisher
 	endpoint rpc.Endpoint
@@ -36,19 +33,14 @@ type ownershipManager struct {
 	sealCount    *atomic.Uint64
 	self         clustermap.IncarnationID
 	startedAt    time.Duration
-	// followsResignation is set if the map before the term's first named no controller, or a partitioned one.
-	followsResignation bool
-	// penaltyUntil is candidacy.penaltyUntil at the election. It is in the future if this process recently resigned with errCutOff.
-	penaltyUntil time.Duration
 
 	// Only the commit goroutine uses these fields.
 	assignAt     time.Duration // No shard is assigned before this time.
 	sealing      map[clustermap.IncarnationID]bool
 	lastSealedAt clustermap.Version
-	// preparedAt has the time of each recent call of prepareTakeover.
-	preparedAt map[clustermap.IncarnationID]time.Duration
-	// expiredNames holds the servers whose leases have expired in this term, until they renew steadily.
-	expiredNames map[string]bool
+	preparer     *takeoverPreparer
+	// deficitPublishedAt is that of liveness.Snapshot.
+	deficitPublishedAt time.Duration
 	// predecessors holds the members from before the term, if this process was none of them, until one is found running.
 	predecessors []clustermap.Member
 }
@@ -101,7 +93,7 @@ func (o *ownershipManager) handleMemberReport(report *controllerrpc.MemberReport
 
 // checkNameConflict keeps two running processes with one name from sealing each other in turn.
 func (o *ownershipManager) checkNameConflict(current *clustermap.Map, node clustermap.Node) error {
-	if other := current.FindMemberByName(node.Name); other != nil && other.Address != node.Address && !o.detector.getHealth(other.Incarnation).isFailed() {
+	if other := current.FindMemberByName(node.Name); other != nil && other.Address != node.Address && !o.detector.takeSnapshot().GetState(other.Incarnation).IsFailed() {
 		if err := probeNameHolder(o.endpoint, other.Node, o.options.getTickInterval()); err != nil && o.maps.getMap().FindMember(other.Incarnation) != nil {
 			return err // Otherwise the holder was sealed during the probe, and it is the one that must exit.
 		}
@@ -184,87 +176,57 @@ func checkSealedLog(current *clustermap.Map, incarnation clustermap.IncarnationI
 	return nil
 }
 
-// memberSets classifies the members that have neither failed nor are partitioned. Each of live, eligible and preferred includes the next.
-type memberSets struct {
-	live, eligible, preferred []clustermap.IncarnationID
-	// usable is preferred plus the reachable members that only Member.Slow excludes from it.
-	usable         []clustermap.IncarnationID
-	reachableCount int
-	// answeredCount counts this process, and the members that answered their latest probe. reachableCount also includes those not yet known to fail.
-	answeredCount int
-}
-
-func (o *ownershipManager) classifyMembers(current *clustermap.Map) (sets memberSets) {
+// takeSnapshot adds the state of the term to the detector's conclusions.
+func (o *ownershipManager) takeSnapshot(current *clustermap.Map) *liveness.Snapshot {
+	snapshot := o.detector.takeSnapshot()
+	snapshot.Self, snapshot.AssignAt, snapshot.DeficitPublishedAt = o.self, o.assignAt, o.deficitPublishedAt
 	for _, member := range current.Members {
-		observed := o.detector.getHealth(member.Incarnation)
-		if o.sealing[member.Incarnation] || observed.isFailed() || observed.isPartitioned() {
-			continue
-		}
-		sets.live = append(sets.live, member.Incarnation)
-		if observed.isReachable() {
-			sets.reachableCount++
-			sets.answeredCount += countIf(observed.answered && observed.failedProbeCount == 0 || member.Incarnation == o.self)
-			if member.CanOwnShards() {
-				sets.usable = append(sets.usable, member.Incarnation)
-			}
-		}
-		if member.IsEligible() {
-			sets.eligible = append(sets.eligible, member.Incarnation)
-			if observed.isReachable() {
-				sets.preferred = append(sets.preferred, member.Incarnation)
-			}
+		if o.sealing[member.Incarnation] {
+			snapshot.SetState(member.Incarnation, liveness.StateSealing)
+		} else if snapshot.GetState(member.Incarnation) == liveness.StateUnprobed && !o.detector.isResponsive(member.GetPeer()) {
+			snapshot.SetState(member.Incarnation, liveness.StateUnanswered) // It may have joined in this round.
 		}
 	}
-	return sets
+	// Before that, too few gateways have reported in this term to form a majority.
+	if gateways := o.gateways.getSummary(); gateways.Age >= o.options.LeaseDuration/2 {
+		snapshot.Gateways = liveness.GatewayReports{GatewayCount: gateways.GatewayCount, UnreachableCounts: map[clustermap.IncarnationID]int{}}
+		for _, unreachable := range gateways.Unreachable {
+			snapshot.Gateways.UnreachableCounts[unreachable.Member] = unreachable.GatewayCount
+		}
+	}
+	return snapshot
 }
 
-// reconcileOwnership seals failed members, and assigns and rebalances shards.
-func (o *ownershipManager) reconcileOwnership(draft *clustermap.Draft) {
-	o.updateIsolation(draft)
+// reconcileOwnership applies liveness.Plan to draft. It returns an error that wraps errResigned if draft ends the term.
+func (o *ownershipManager) reconcileOwnership(draft *clustermap.Draft) (resignation error) {
 	now := o.runtime.Now()
-	o.updateSlowMembers(draft, now)
-	maps.DeleteFunc(o.preparedAt, func(_ clustermap.IncarnationID, preparedAt time.Duration) bool {
-		return now-preparedAt > takeoverPreparationInterval
-	})
-	sets := o.classifyMembers(&draft.Map)
-	// Failed probes are evidence against a member only if most others answer.
-	trustsProbes := 2*sets.answeredCount >= len(sets.live) && len(sets.preferred) > 0
+	if draft.ControllerDeficit == 0 {
+		o.deficitPublishedAt = now
+	}
+	snapshot := o.takeSnapshot(&draft.Map)
+	o.updateSlowMembers(draft, snapshot, now)
+	for _, transition := range liveness.Plan(&draft.Map, snapshot, now) {
+		transition.Apply(draft, o.options.MaxConcurrentMoves)
+		switch transition.Kind {
+		case liveness.Seal:
+			o.startSeal(*draft.FindMember(transition.Member), transition.Reason)
+			snapshot.SetState(transition.Member, liveness.StateSealing)
+		case liveness.SetDeficit:
+			o.logger.Warn("the controller's links have changed", "lacks", transition.Deficit)
+		case liveness.Resign:
+			resignation = fmt.Errorf("%w: %s", errResigned, transition.Reason)
+		}
+	}
 	for _, member := range draft.Members {
-		switch observed := o.detector.getHealth(member.Incarnation); {
-		case observed.exited:
-			o.startSeal(member, "its process has exited")
-		case observed.expired:
-			o.expiredNames[member.Name] = true
-			o.startSeal(member, "its lease has expired")
-		case (trustsProbes && !observed.isReachable() || observed.isPartitioned()) && hasPendingRelease(&draft.Map, member):
-			o.startSeal(member, "it must release shards, and is unreachable")
-		}
-		if o.sealing[member.Incarnation] || o.detector.getHealth(member.Incarnation).suspected {
-			o.prepareTakeover(&draft.Map, member.Incarnation, sets.preferred)
-		}
+		o.preparer.prepareTakeover(&draft.Map, snapshot, member.Incarnation)
 	}
-	if now < o.assignAt {
-		return
-	}
-	sets = o.classifyMembers(&draft.Map)
-	targets := o.omitUnsteadyMembers(&draft.Map, sets.preferred)
-	// A shard goes to the best set that is not empty; AssignShards leaves none for the others.
-	draft.AssignShards(o.omitSilentMembers(&draft.Map, targets))
-	draft.AssignShards(sets.preferred)
-	draft.AssignShards(sets.usable)
-	draft.AssignShards(sets.eligible)
-	draft.AssignShards(sets.live)
-	if len(o.sealing) == 0 {
-		draft.RequestReleases(o.omitUnprobedMembers(&draft.Map, targets), o.options.MaxConcurrentMoves)
-	}
+	o.recordHandoffs(draft, snapshot)
+	return resignation
 }
 
 // recordHandoffs reports the seals of a term's predecessors as one restart if none of them has outlived the others.
-func (o *ownershipManager) recordHandoffs(draft *clustermap.Draft) {
-	if slices.ContainsFunc(o.predecessors, func(member clustermap.Member) bool {
-		observed := o.detector.getHealth(member.Incarnation)
-		return observed.answered && !observed.exited
-	}) {
+func (o *ownershipManager) recordHandoffs(draft *clustermap.Draft, snapshot *liveness.Snapshot) {
+	if slices.ContainsFunc(o.predecessors, func(member clustermap.Member) bool { return snapshot.GetState(member.Incarnation).HasAnswered() }) {
 		o.predecessors = nil
 	}
 	draft.RecordHandoffs(o.runtime.GetWallTime(), func(sealed clustermap.IncarnationID) bool {
@@ -272,97 +234,16 @@ func (o *ownershipManager) recordHandoffs(draft *clustermap.Draft) {
 	})
 }
 
-func (o *ownershipManager) updateSlowMembers(draft *clustermap.Draft, now time.Duration) {
+func (o *ownershipManager) updateSlowMembers(draft *clustermap.Draft, snapshot *liveness.Snapshot, now time.Duration) {
 	policy := slowMemberPolicy{
-		candidates: o.classifyMembers(&draft.Map).usable, summaries: o.gateways.latencies.summarizeWindow(now),
-		getUtilization: func(member clustermap.IncarnationID) float64 { return o.detector.getHealth(member).utilization },
-		hasFullWindow:  now-o.startedAt >= latencyWindowSeconds*time.Second, logger: o.logger,
-	}
-	policy.updateMembers(draft)
-}
-
-// omitUnprobedMembers removes the members that have no shard and have not answered a probe. One that
-// joined through a relay, from behind a cut link, would otherwise receive shards and be sealed, repeatedly.
-func (o *ownershipManager) omitUnprobedMembers(current *clustermap.Map, members []clustermap.IncarnationID) []clustermap.IncarnationID {
-	shardCounts := current.CountShards()
-	return slices.DeleteFunc(slices.Clone(members), func(member clustermap.IncarnationID) bool {
-		return member != o.self && shardCounts[member] == 0 && !o.hasAnswered(member)
-	})
-}
-
-// omitUnsteadyMembers removes the members in expiredNames, unless there are no others. A server with slow links to
-// the backend joins again at once, and would otherwise hold shards until its next expiry, mostly without serving them.
-func (o *ownershipManager) omitUnsteadyMembers(current *clustermap.Map, members []clustermap.IncarnationID) []clustermap.IncarnationID {
-	steady := slices.DeleteFunc(slices.Clone(members), func(member clustermap.IncarnationID) bool {
-		name := current.FindMember(member).Name
-		if o.detector.getHealth(member).isSteady {
-			delete(o.expiredNames, name)
-		}
-		return o.expiredNames[name]
-	})
-	if len(steady) == 0 {
-		return members
-	}
-	return steady
-}
-
-// omitSilentMembers removes the members that have not answered a probe, and whose address is known not to answer.
-// A new incarnation has no failed probe yet, but lies behind the same cut link as its predecessor.
-func (o *ownershipManager) omitSilentMembers(current *clustermap.Map, members []clustermap.IncarnationID) []clustermap.IncarnationID {
-	return slices.DeleteFunc(slices.Clone(members), func(member clustermap.IncarnationID) bool {
-		return member != o.self && !o.hasAnswered(member) && !o.endpoint.GetHealth(current.FindMember(member).GetPeer()).IsResponsive()
-	})
-}
-
-// prepareTakeover asks the members that would receive the shards of suspect to read its log while its lease runs out, or while it is being sealed.
-func (o *ownershipManager) prepareTakeover(current *clustermap.Map, suspect clustermap.IncarnationID, targets []clustermap.IncarnationID) {
-	if _, isPrepared := o.preparedAt[suspect]; isPrepared {
-		return
-	}
-	o.preparedAt[suspect] = o.runtime.Now()
-	predicted := clustermap.NewDraft(current)
-	predicted.SealMember(suspect, 0, nil)
-	// The detector runs concurrently, so targets can predate the failure of any of them, suspect included.
-	predicted.AssignShards(slices.DeleteFunc(slices.Clone(targets), func(target clustermap.IncarnationID) bool {
-		return target == suspect || o.sealing[target] || o.detector.getHealth(target).suspected
-	}))
-	suspicion := &controllerrpc.Suspicion{Member: suspect}
-	for id, shard := range predicted.Shards {
-		if shard.Owner != 0 && current.Shards[id].Owner == suspect && !slices.Contains(suspicion.Successors, shard.Owner) {
-			suspicion.Successors = append(suspicion.Successors, shard.Owner)
-		}
-	}
-	for _, successor := range suspicion.Successors {
-		controllerrpc.PrepareTakeover.Send(o.endpoint, predicted.FindMember(successor).GetPeer(), o.options.getCallTimeout(), suspicion, func(*rpc.Empty, error) {})
-	}
-}
-
-func hasPendingRelease(current *clustermap.Map, member clustermap.Member) bool {
-	return slices.ContainsFunc(current.Shards, func(shard clustermap.Shard) bool {
-		return shard.Owner == member.Incarnation && (shard.Releasing || member.Isolated)
-	})
-}
-
-// updateIsolation marks the members that most gateways cannot reach, or that neither a gateway nor the controller reaches.
-func (o *ownershipManager) updateIsolation(draft *clustermap.Draft) {
-	gateways := o.gateways.getSummary()
-	if gateways.GatewayCount == 0 || gateways.Age < o.options.LeaseDuration/2 {
-		return // Too few gateways have reported in this term to form a majority.
-	}
-	// What holds for every owner, as while the gateways open their first connections, is no reason to move shards.
-	shardCounts, sharedCount := draft.CountShards(), 0
-	if len(shardCounts) > 1 {
-		sharedCount = gateways.GatewayCount
-		for owner := range shardCounts {
-			sharedCount = min(sharedCount, gateways.CountUnreachable(owner))
-		}
+		summaries: o.gateways.latencies.summarizeWindow(now), getUtilization: func(member clustermap.IncarnationID) float64 { return snapshot.Rows[member].Utilization },
+		hasFullWindow: now-o.startedAt >= latencyWindowSeconds*time.Second, logger: o.logger,
 	}
 	for _, member := range draft.Members {
-		count, observed := gateways.CountUnreachable(member.Incarnation), o.detector.getHealth(member.Incarnation)
-		if !member.Isolated && !observed.isPartitioned() {
-			count -= sharedCount
+		// A dedicated member has no shards to move, and its role makes it late.
+		if member.CanOwnShards() && (!member.Dedicated || member.Slow) && snapshot.GetState(member.Incarnation).IsReachable() {
+			policy.candidates = append(policy.candidates, member.Incarnation)
 		}
-		// Only a gateway with requests for the member reports it, so one report suffices if this process's probes fail too.
-		draft.SetIsolated(member.Incarnation, 2*count > gateways.GatewayCount || count > 0 && !observed.isReachable())
 	}
+	policy.updateMembers(draft)
 }

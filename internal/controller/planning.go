@@ -7,7 +7,6 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/controller/planner"
-	"tenure/internal/platform/rpc"
 )
 
 // minSummaryInterval limits the rate of summaries while the gateways' reports change.
@@ -50,7 +49,7 @@ func (c *Controller) followPlannerRole(parent context.Context) {
 func (c *Controller) runSummaries(ctx context.Context, role *plannerRole) {
 	for ctx.Err() == nil {
 		summary := role.heartbeats.takeSummary()
-		summary.Planner, summary.IsCutOffFromStorage = role.self, role.IsCutOff(c.options.LeaseDuration, func(rpc.Peer) bool { return false })
+		summary.Planner = role.self
 		_, _ = c.callController(controllerrpc.Request{Gateways: summary}, c.options.getCallTimeout())
 		c.runtime.Sleep(minSummaryInterval)
 		role.heartbeats.changed.Wait(c.options.getTickInterval() - minSummaryInterval)
@@ -88,12 +87,6 @@ func (c *Controller) handlePlannerRequest(request *controllerrpc.Request) (reply
 		return reply, err
 	}
 	return c.buildStatus(role)
-}
-
-// isCutOffFromStorage reports whether this process is the planner, and another member would be a better one.
-func (c *Controller) isCutOffFromStorage(isCutInherited func(rpc.Peer) bool) bool {
-	role := c.planning.Load()
-	return role != nil && role.IsCutOff(c.options.LeaseDuration, isCutInherited)
 }
 
 // handlePlan commits plan, unless its sender is not the planner, or the state that it has read has changed (R37).

@@ -40,3 +40,17 @@ func TestControllerLastsWhileEveryCandidateIsCutOff(t *testing.T) {
 		})
 	}
 }
+
+// Every metadata server lacks the same storage servers, and all find them again at about the same time.
+func TestSilentStorageServersCauseNoElection(t *testing.T) {
+	t.Parallel()
+	for silentCount := 1; silentCount <= 3; silentCount++ {
+		runCluster(t, getDefaultShape(), func(c *cluster) {
+			for _, name := range c.listAddresses("storage")[:silentCount] {
+				c.storage[name].LosePower()
+				c.Schedule(15*time.Second, func() { c.startStorage(name) })
+			}
+			requireStableController(c)
+		})
+	}
+}

@@ -40,11 +40,13 @@ func (t *term) describeMembers(current *clustermap.Map) []controllerrpc.MemberSt
 	}
 	var members []controllerrpc.MemberStatus
 	latencies := t.gateways.latencies.summarizeWindow(t.runtime.Now())
+	snapshot := t.detector.takeSnapshot()
 	for _, member := range current.Members {
-		observed := t.detector.getHealth(member.Incarnation)
+		observed := snapshot.Rows[member.Incarnation]
 		members = append(members, controllerrpc.MemberStatus{
 			Member: member, ShardCount: shardCounts[member.Incarnation], MovingShardCount: movingCounts[member.Incarnation],
-			Utilization: observed.utilization, LeaseAge: observed.leaseAge, Reachable: observed.isReachable(), LatePingRatio: latencies[member.Incarnation].total.getLateRatio(),
+			Utilization: observed.Utilization, LeaseAge: observed.LeaseAge, Reachable: observed.State.IsReachable(),
+			LatePingRatio: latencies[member.Incarnation].total.getLateRatio(),
 		})
 	}
 	slices.SortStableFunc(members, func(left, right controllerrpc.MemberStatus) int {

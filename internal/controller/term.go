@@ -14,7 +14,6 @@ import (
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/object"
-	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
 
@@ -26,8 +25,7 @@ const (
 
 // Reasons for the end of a term.
 var (
-	errCutOff     = errors.New("it cannot reach most servers")
-	errHandedOver = errors.New("it is draining, isolated or slow, and another member can lead")
+	errResigned   = errors.New("it has resigned")
 	errSelfFenced = errors.New("its incarnation was fenced")
 )
 
@@ -67,8 +65,6 @@ type term struct {
 	refusals  refusalTable
 	ownership *ownershipManager
 	changes   *changeExecutor
-	// isCutOffFromStorage is that of the Controller.
-	isCutOffFromStorage func(isCutInherited func(rpc.Peer) bool) bool
 
 	// clusterTimeAt is the local time that the map's ClusterTime accounts for. Only the commit goroutine uses it.
 	clusterTimeAt time.Duration
@@ -89,7 +85,7 @@ func newTerm(dependencies Dependencies, options *Options, detector *detector, co
 	t.ownership = &ownershipManager{
 		maps: t, endpoint: endpoint, runtime: runtime, backend: dependencies.Backend, options: options, logger: dependencies.Logger,
 		logWitnesses: dependencies.LogWitnesses, detector: detector, gateways: t.gateways, sealCount: &counters.sealCount, self: self, startedAt: runtime.Now(),
-		sealing: map[clustermap.IncarnationID]bool{}, preparedAt: map[clustermap.IncarnationID]time.Duration{}, expiredNames: map[string]bool{},
+		sealing: map[clustermap.IncarnationID]bool{}, deficitPublishedAt: runtime.Now(),
 	}
 	t.changes = &changeExecutor{
 		maps: t, endpoint: endpoint, runtime: runtime, watcher: dependencies.Watcher, options: options, logger: dependencies.Logger,
@@ -120,8 +116,7 @@ func (t *term) commitFirstMap(known *clustermap.Map) error {
 	if known != nil && known.FindMember(t.self) == nil {
 		t.ownership.predecessors = known.Members
 	}
-	t.ownership.followsResignation = draft.Controller == 0 && t.writer.GetBase().Version > 0 || t.detector.getHealth(draft.Controller).isPartitioned()
-	draft.Controller = t.self
+	draft.Controller, draft.ControllerDeficit = t.self, t.detector.takeSnapshot().Reach.ProvenDeficit
 	return t.commitDraft(draft)
 }
 
@@ -182,15 +177,7 @@ func (t *term) commitRound() error {
 	for _, submitted := range submissions {
 		submitted.transition(draft)
 	}
-	t.ownership.reconcileOwnership(draft)
-	t.ownership.recordHandoffs(draft)
-	resignation := t.ownership.findReasonToResign(draft, t.isCutOffFromStorage)
-	if resignation != nil {
-		draft.Controller = 0
-	}
-	if errors.Is(resignation, errCutOff) && !timeAdvanced {
-		t.advanceClusterTime(draft, 0) // While every candidate is cut off, terms are short, and each would lose up to a step.
-	}
+	resignation := t.ownership.reconcileOwnership(draft)
 	var err error
 	// A submission is committed even if it changes nothing, which proves that it read the newest map.
 	needed := timeAdvanced || len(submissions) > 0 || draft.IsChanged()
@@ -391,9 +378,8 @@ func (t *term) startLogCollection(ctx context.Context) {
 
 // isServingEveryShard reports whether each shard has been opened by a member that still runs.
 func (t *term) isServingEveryShard() bool {
-	current := t.getMap()
+	current, snapshot := t.getMap(), t.detector.takeSnapshot()
 	return !current.IsRecoveringFromLoss() && !slices.ContainsFunc(current.Shards, func(shard clustermap.Shard) bool {
-		observed := t.ownership.detector.getHealth(shard.Owner)
-		return shard.Source.Kind != clustermap.SourceOpened || shard.Owner != t.self && (!observed.answered || observed.isFailed())
+		return shard.Source.Kind != clustermap.SourceOpened || !snapshot.GetState(shard.Owner).IsRunning()
 	})
 }

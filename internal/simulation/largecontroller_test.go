@@ -37,6 +37,8 @@ func TestControllerWithASlowNetworkKeepsItsRole(t *testing.T) {
 		c.cutPower(controller)
 		c.nodes = slices.DeleteFunc(c.nodes, func(n *node) bool { return n == controller })
 		lostAt := s.Now()
+		// The controller is dedicated, so only its seal shows that a successor works.
+		require.True(t, s.WaitUntil(time.Minute, func() bool { return c.maps.latest.FindMemberByName(controller.name) == nil }))
 		require.NoError(t, c.waitForSuccess("the takeover", c.checkShardsOpened))
 		require.Less(t, s.Now()-lostAt, 4*time.Second)
 		requireStability()

@@ -57,7 +57,7 @@ func (c *cluster) waitForFormation() error {
 	})
 }
 
-// checkOwnership returns nil if exactly the running servers are members, and they serve equal shares of the shards.
+// checkOwnership returns nil if exactly the running servers are members, and those that are not dedicated serve equal shares of the shards.
 func (c *cluster) checkOwnership() error {
 	current, servers := c.maps.latest, c.listNodes(roleMetadata)
 	storageCount := len(current.StorageServers)
@@ -70,13 +70,18 @@ func (c *cluster) checkOwnership() error {
 		return fmt.Errorf("map %d has members %+v, sealed logs %v and %d storage servers", current.Version, current.Members, current.SealedLogs, storageCount)
 	}
 	shardCounts := current.CountShards()
+	ownerCount := len(slices.DeleteFunc(slices.Clone(current.Members), func(member clustermap.Member) bool { return member.Dedicated }))
 	for _, n := range servers {
 		if n.metadata == nil || !n.isRunning() {
 			return fmt.Errorf("%s is not running", n.name)
 		}
 		report := n.metadata.Server.GetReport()
-		member, count, share := current.FindMember(report.Incarnation), shardCounts[report.Incarnation], len(current.Shards)/len(servers)
-		if member == nil || !member.IsEligible() || count < share || count > share+1 || len(report.Opened) != count {
+		member, count, share := current.FindMember(report.Incarnation), shardCounts[report.Incarnation], len(current.Shards)/ownerCount
+		minCount, maxCount := share, share+1
+		if member != nil && member.Dedicated {
+			minCount, maxCount = 0, 0
+		}
+		if member == nil || !member.IsEligible() || count < minCount || count > maxCount || len(report.Opened) != count {
 			return fmt.Errorf("%s is member %+v of map %d, is assigned %d of %d shards, and reports %+v", n.name, member, current.Version, count, len(current.Shards), report)
 		}
 	}

@@ -103,8 +103,8 @@ func (d *Draft) selectBalancingMove(loads memberLoads) (memberIndex, shardIndex 
 	}
 }
 
-// RequestReleases starts the moves that empty the members that are not eligible, and that even out the weights of
-// targets. It moves the lightest shards, so a hot shard is rarely paused. At most moveLimit shards are between release
+// RequestReleases starts the moves that empty the members that are dedicated or not eligible, and that even out the
+// weights of targets. It moves the lightest shards, so a hot shard is rarely paused. At most moveLimit shards are between release
 // and open, except that an isolated or slow member releases all at once.
 func (d *Draft) RequestReleases(targets []IncarnationID, moveLimit int) {
 	if len(targets) == 0 {
@@ -127,7 +127,7 @@ func (d *Draft) RequestReleases(targets []IncarnationID, moveLimit int) {
 	}
 	for _, member := range d.Members {
 		// One release is always allowed, so that a shard that cannot be opened does not block a drain.
-		for !member.IsEligible() && (member.Isolated || member.Slow || releasingCount == 0 || releasingCount+openingCount < moveLimit) {
+		for (!member.IsEligible() || member.Dedicated) && (member.Isolated || member.Slow || releasingCount == 0 || releasingCount+openingCount < moveLimit) {
 			index := d.findLightestShard(member.Incarnation, true)
 			if index < 0 {
 				break

@@ -11,7 +11,8 @@ import (
 // ComputeDelta returns the delta that turns previous into next. Lists that the two maps share are not scanned.
 func ComputeDelta(previous, next *Map) Delta {
 	delta := Delta{
-		CreationID: next.CreationID, Version: next.Version, ClusterTime: next.ClusterTime, Controller: next.Controller, Planner: next.Planner,
+		CreationID: next.CreationID, Version: next.Version, ClusterTime: next.ClusterTime, Controller: next.Controller,
+		ControllerDeficit: next.ControllerDeficit, Planner: next.Planner,
 		NextVolumeID: next.NextVolumeID, NextBucketID: next.NextBucketID, ShardCount: uint16(len(next.Shards)), StorageFull: next.StorageFull,
 		RequestAgeLimit: next.RequestAgeLimit, MinStamp: next.MinStamp, DayLength: next.DayLength, RevokedAt: next.RevokedAt,
 		SkippedVersionCount: next.Version - previous.Version - 1, TermID: next.getTermID(), BaseTermID: previous.getTermID(),
@@ -95,7 +96,8 @@ func (m *Map) applyScalarsAndShards(base *Map, delta *Delta) error {
 		return fmt.Errorf("delta version=%d has shard_count=%d, and the map has %d", delta.Version, delta.ShardCount, len(m.Shards))
 	}
 	m.SetTerm(delta.TermID, m.Version)
-	m.Version, m.ClusterTime, m.Controller, m.Planner = delta.Version, delta.ClusterTime, delta.Controller, delta.Planner
+	m.Version, m.ClusterTime = delta.Version, delta.ClusterTime
+	m.Controller, m.ControllerDeficit, m.Planner = delta.Controller, delta.ControllerDeficit, delta.Planner
 	m.LossAcceptedAt, m.LossAcceptedBelow = delta.LossAcceptedAt, delta.LossAcceptedBelow
 	m.NextVolumeID, m.NextBucketID, m.StorageFull = delta.NextVolumeID, delta.NextBucketID, delta.StorageFull
 	m.RequestAgeLimit, m.MinStamp, m.RevokedAt = delta.RequestAgeLimit, delta.MinStamp, delta.RevokedAt

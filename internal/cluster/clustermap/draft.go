@@ -31,7 +31,8 @@ func (d *Draft) Initialize(shardCount int) {
 // IsChanged reports whether the draft differs from its base in more than Version and ClusterTime.
 func (d *Draft) IsChanged() bool {
 	base := d.base
-	return d.Controller != base.Controller || d.Planner != base.Planner || d.StorageFull != base.StorageFull || d.RequestAgeLimit != base.RequestAgeLimit ||
+	return d.Controller != base.Controller || d.ControllerDeficit != base.ControllerDeficit || d.Planner != base.Planner ||
+		d.StorageFull != base.StorageFull || d.RequestAgeLimit != base.RequestAgeLimit ||
 		!isSameList(d.Members, base.Members) || !isSameList(d.Shards, base.Shards) ||
 		!isSameList(d.StorageServers, base.StorageServers) || d.Volumes != base.Volumes ||
 		!isSameList(d.Buckets, base.Buckets) || !isSameList(d.AccessKeys, base.AccessKeys) || !isSameList(d.Roles, base.Roles) ||

@@ -18,6 +18,9 @@ type ClusterTime int64
 // IncarnationID identifies one run of a metadata server. It is random and never 0.
 type IncarnationID uint64
 
+// Deficit ranks metadata servers by what they cannot reach. 0 is the best. See NewDeficit.
+type Deficit uint8
+
 // CreationID identifies one creation of a cluster (R24). It is random, or 0 if the cluster was created with data directory format 1.
 type CreationID uint64
 
@@ -63,6 +66,8 @@ type Map struct {
 	ClusterTime ClusterTime
 	// Controller is the member that committed this map, or 0 if it resigned.
 	Controller IncarnationID
+	// ControllerDeficit is what Controller has found itself unable to reach. A candidate with a lower one replaces it.
+	ControllerDeficit Deficit `msg:",omitempty"`
 	// Planner is the member that manages storage, or 0 if Controller does. See GetPlanner.
 	Planner        IncarnationID `msg:",omitempty"`
 	Members        []Member      // Sorted by Incarnation.
@@ -406,6 +411,7 @@ type Delta struct {
 	LossAcceptedAt        Version `msg:",omitempty"`
 	ClusterTime           ClusterTime
 	Controller            IncarnationID
+	ControllerDeficit     Deficit       `msg:",omitempty"`
 	Planner               IncarnationID `msg:",omitempty"`
 	NextVolumeID          VolumeID
 	NextBucketID          BucketID

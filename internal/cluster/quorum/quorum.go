@@ -20,3 +20,6 @@ func (t Tally) IsMajority() bool { return 2*t.Count > t.Total }
 
 // IntersectsEveryMajority reports whether at least half have voted. It is true without voters.
 func (t Tally) IntersectsEveryMajority() bool { return 2*t.Count >= t.Total }
+
+// CountMissingVotes returns the number of further votes that IsMajority needs.
+func (t Tally) CountMissingVotes() int { return max(0, t.Total/2+1-t.Count) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -19,10 +20,12 @@ func (c *Client) StartGatewayRegistration(ctx context.Context, node clustermap.N
 	controllerrpc.ServeNode(c.endpoint, node)
 	pings := &pinger{endpoint: c.endpoint, watcher: c.watcher, hasTargets: c.runtime.NewSignal()}
 	sched.RunPeriodically(ctx, c.runtime, c.options.PingInterval, pings.sendRound)
-	c.runtime.Go(func() { c.runArbiterPings(ctx) })
+	var hasUnreachableMember atomic.Bool
+	c.runtime.Go(func() { c.runArbiterPings(ctx, &hasUnreachableMember) })
 	var unreachable []clustermap.IncarnationID
 	buildRequest := func(current *clustermap.Map) (controllerrpc.Request, error) {
 		unreachable = c.confirmUnreachable(current, slices.Concat(unreachable, getUnreachableOwners()))
+		hasUnreachableMember.Store(len(unreachable) > 0)
 		return controllerrpc.Request{Gateway: &controllerrpc.GatewayHeartbeat{
 			Node: node, MapVersion: current.Version, Unreachable: unreachable, Pings: pings.takeCounts(),
 		}}, nil

@@ -60,7 +60,7 @@ type StorageRegistration struct {
 // StartStorageRegistration claims the name of process, answers controllerrpc.ProbeNode, and sends heartbeats until ctx is canceled.
 func (c *Client) StartStorageRegistration(ctx context.Context, process StorageProcess) *StorageRegistration {
 	r := &StorageRegistration{process: process, runtime: c.runtime, initialDisk: process.Disk.GetDisk()}
-	c.serveArbitration()
+	controllerrpc.ServeArbiter(c.endpoint)
 	c.watcher.Subscribe(func() { r.observeMap(c.watcher.GetMap()) })
 	c.startHeartbeats(ctx, heartbeatSource{
 		buildRequest: r.buildRequest,

@@ -8,7 +8,7 @@ import (
 	"tenure/internal/platform/rpc"
 )
 
-// maxArbiterCount limits the calls of one arbitration.
+// maxArbiterCount limits the storage servers, and separately the members, that are arbiters.
 const maxArbiterCount = 7
 
 // SelectArbiters returns one storage server of each of up to maxArbiterCount hosts, if possible one for which isResponsive is true.
@@ -34,6 +34,14 @@ func SelectArbiters(current *clustermap.Map, isResponsive func(rpc.Peer) bool) [
 	for index, arbiter := range arbiters {
 		servers := serversByHost[arbiter.Host]
 		arbiters[index] = servers[max(0, slices.IndexFunc(servers, func(server clustermap.Node) bool { return isResponsive(server.GetPeer()) }))]
+	}
+	return arbiters
+}
+
+// SelectMemberArbiters returns up to maxArbiterCount members. Incarnations are random, so they are a sample of all members.
+func SelectMemberArbiters(current *clustermap.Map) (arbiters []clustermap.Node) {
+	for _, member := range current.Members[:min(len(current.Members), maxArbiterCount)] {
+		arbiters = append(arbiters, member.Node)
 	}
 	return arbiters
 }

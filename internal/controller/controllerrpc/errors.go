@@ -14,12 +14,6 @@ var (
 	ErrInvalidRequest = rpc.NewError("controller.invalid_request", "the request is invalid")
 )
 
-// ErrNodeUnreachable answers a ProbeNode call whose node is silent or refuses connections.
-var ErrNodeUnreachable = rpc.NewError("controller.node_unreachable", "the storage server cannot reach the node")
-
-// ErrNodeAndGatewaysUnreachable replaces ErrNodeUnreachable unless a recent PingArbiter call has arrived since the node stopped answering.
-var ErrNodeAndGatewaysUnreachable = rpc.NewError("controller.node_and_gateways_unreachable", "the storage server cannot reach the node, and no gateway reaches the storage server")
-
 // Refusals of a Change, besides those of package object. Outcomes store their codes.
 var (
 	ErrNoSuchServer        = newRefusal("no_such_server", "the cluster has no metadata or storage server with that name")

@@ -12,6 +12,7 @@ import (
 //msgp:replace clustermap.Version with:uint64
 //msgp:replace clustermap.IncarnationID with:uint64
 //msgp:replace clustermap.ClusterTime with:int64
+//msgp:replace clustermap.Deficit with:uint8
 //msgp:replace clustermap.ShardID with:uint16
 //msgp:replace clustermap.VolumeID with:uint32
 //msgp:replace clustermap.WriteRuleKind with:uint8
@@ -23,7 +24,7 @@ var (
 	Execute = rpc.NewMethod[Request, Reply]("controller.execute", rpc.LaneLiveness)
 	// Probe is answered by every metadata server.
 	Probe = rpc.NewMethod[rpc.Empty, ProbeReply]("controller.probe", rpc.LaneLiveness)
-	// Ping is answered by every metadata server, on its event loop. Its lane keeps requests from delaying it.
+	// Ping is sent by gateways, and answered by every Arbiter on its event loop. Its lane keeps requests from delaying it.
 	Ping = rpc.NewMethod[rpc.Empty, rpc.Empty]("controller.ping", rpc.LaneLiveness)
 	// GetShardLoads is answered by every metadata server.
 	GetShardLoads = rpc.NewMethod[rpc.Empty, ShardLoads]("controller.get_shard_loads", rpc.LaneInteractive)
@@ -33,14 +34,9 @@ var (
 	Announce = rpc.NewMethod[Announcement, rpc.Empty]("controller.announce", rpc.LaneLiveness)
 	// GetNode is answered by every metadata server and gateway, with its own configuration.
 	GetNode = rpc.NewMethod[rpc.Empty, clustermap.Node]("controller.get_node", rpc.LaneLiveness)
-	// ProbeNode has a storage server ping a metadata server directly. Any error other than ErrNodeUnreachable and ErrNodeAndGatewaysUnreachable is inconclusive.
-	ProbeNode = rpc.NewMethod[clustermap.Node, rpc.Empty]("controller.probe_node", rpc.LaneLiveness)
-	// PingArbiter tells a storage server that a gateway reaches it.
-	PingArbiter = rpc.NewMethod[rpc.Empty, rpc.Empty]("controller.ping_arbiter", rpc.LaneLiveness)
+	// ProbeNode has an Arbiter call a metadata server directly.
+	ProbeNode = rpc.NewMethod[NodeProbe, NodeProbeReply]("controller.probe_node", rpc.LaneLiveness)
 )
-
-// ProbeNodeTimeout limits a ProbeNode call. It exceeds the timeout of the storage server's ping.
-const ProbeNodeTimeout = 2 * time.Second
 
 // Request holds exactly one operation, and Recipient.
 type Request struct {
@@ -209,8 +205,23 @@ type ProbeReply struct {
 	ReachesBackend bool
 	// Utilization is the share of the last seconds for which the server's event loop was busy.
 	Utilization float64
-	// UnreachableController is the controller of the server's map, if that answers it neither directly nor through a relay.
+	// UnreachableController is the controller of the server's map, if the server's latest probe of it has failed.
 	UnreachableController clustermap.IncarnationID
+	// Deficit is the server's own, or 0 unless it has seen a sign of a partition.
+	Deficit clustermap.Deficit
+}
+
+// NodeProbe asks an Arbiter whether Node answers it within Timeout.
+type NodeProbe struct {
+	Node    clustermap.Node
+	Timeout time.Duration
+}
+
+// NodeProbeReply answers a NodeProbe.
+type NodeProbeReply struct {
+	IsAnswered bool
+	// GatewayAge is the time since a gateway last called the Arbiter.
+	GatewayAge time.Duration
 }
 
 // Announcement names a published map.

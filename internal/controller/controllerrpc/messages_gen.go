@@ -1676,6 +1676,132 @@ func (z *MemberStatus) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *NodeProbe) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Node"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	// string "Timeout"
+	o = append(o, 0xa7, 0x54, 0x69, 0x6d, 0x65, 0x6f, 0x75, 0x74)
+	o = msgp.AppendDuration(o, z.Timeout)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NodeProbe) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			bts, err = z.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Timeout":
+			z.Timeout, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Timeout")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *NodeProbe) Msgsize() (s int) {
+	s = 1 + 5 + z.Node.Msgsize() + 8 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z NodeProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "IsAnswered"
+	o = append(o, 0x82, 0xaa, 0x49, 0x73, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsAnswered)
+	// string "GatewayAge"
+	o = append(o, 0xaa, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x41, 0x67, 0x65)
+	o = msgp.AppendDuration(o, z.GatewayAge)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NodeProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "IsAnswered":
+			z.IsAnswered, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsAnswered")
+				return
+			}
+		case "GatewayAge":
+			z.GatewayAge, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GatewayAge")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z NodeProbeReply) Msgsize() (s int) {
+	s = 1 + 11 + msgp.BoolSize + 11 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Permissions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -1840,9 +1966,9 @@ func (z PingCounts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Incarnation"
-	o = append(o, 0x85, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x86, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	// string "Leading"
 	o = append(o, 0xa7, 0x4c, 0x65, 0x61, 0x64, 0x69, 0x6e, 0x67)
@@ -1856,6 +1982,9 @@ func (z *ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "UnreachableController"
 	o = append(o, 0xb5, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72)
 	o = msgp.AppendUint64(o, uint64(z.UnreachableController))
+	// string "Deficit"
+	o = append(o, 0xa7, 0x44, 0x65, 0x66, 0x69, 0x63, 0x69, 0x74)
+	o = msgp.AppendUint8(o, uint8(z.Deficit))
 	return
 }
 
@@ -1915,6 +2044,16 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.UnreachableController = clustermap.IncarnationID(zb0003)
 			}
+		case "Deficit":
+			{
+				var zb0004 uint8
+				zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deficit")
+					return
+				}
+				z.Deficit = clustermap.Deficit(zb0004)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1929,7 +2068,7 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ProbeReply) Msgsize() (s int) {
-	s = 1 + 12 + msgp.Uint64Size + 8 + msgp.BoolSize + 15 + msgp.BoolSize + 12 + msgp.Float64Size + 22 + msgp.Uint64Size
+	s = 1 + 12 + msgp.Uint64Size + 8 + msgp.BoolSize + 15 + msgp.BoolSize + 12 + msgp.Float64Size + 22 + msgp.Uint64Size + 8 + msgp.Uint8Size
 	return
 }
 

@@ -27,8 +27,6 @@ type GatewaySummary struct {
 	Unreachable []UnreachableMember
 	// Pings covers the time since the previous summary.
 	Pings []GatewayPings
-	// IsCutOffFromStorage is set if another member would be a better planner.
-	IsCutOffFromStorage bool
 }
 
 // UnreachableMember counts the gateways that cannot reach Member.
@@ -41,14 +39,4 @@ type UnreachableMember struct {
 type GatewayPings struct {
 	Gateway string
 	Counts  []PingCounts
-}
-
-// CountUnreachable returns the number of gateways that cannot reach member.
-func (s *GatewaySummary) CountUnreachable(member clustermap.IncarnationID) int {
-	for _, listed := range s.Unreachable {
-		if listed.Member == member {
-			return listed.GatewayCount
-		}
-	}
-	return 0
 }

@@ -104,9 +104,9 @@ func (z *GatewayPings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GatewaySummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 5
 	// string "Planner"
-	o = append(o, 0x86, 0xa7, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x72)
+	o = append(o, 0x85, 0xa7, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x72)
 	o = msgp.AppendUint64(o, uint64(z.Planner))
 	// string "GatewayCount"
 	o = append(o, 0xac, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -145,9 +145,6 @@ func (z *GatewaySummary) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
-	// string "IsCutOffFromStorage"
-	o = append(o, 0xb3, 0x49, 0x73, 0x43, 0x75, 0x74, 0x4f, 0x66, 0x66, 0x46, 0x72, 0x6f, 0x6d, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65)
-	o = msgp.AppendBool(o, z.IsCutOffFromStorage)
 	return
 }
 
@@ -316,12 +313,6 @@ func (z *GatewaySummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "IsCutOffFromStorage":
-			z.IsCutOffFromStorage, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IsCutOffFromStorage")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -343,7 +334,6 @@ func (z *GatewaySummary) Msgsize() (s int) {
 			s += z.Pings[za0002].Counts[za0003].Msgsize()
 		}
 	}
-	s += 20 + msgp.BoolSize
 	return
 }
 

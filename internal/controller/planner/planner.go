@@ -77,29 +77,6 @@ func Start(ctx context.Context, dependencies Dependencies, options *Options) *Pl
 	return s
 }
 
-// IsCutOff reports whether more storage servers run without answering this process than answer it,
-// or whether all that answer have long needed a relay, for a cut that isCutInherited does not accept.
-func (s *Planner) IsCutOff(leaseDuration time.Duration, isCutInherited func(rpc.Peer) bool) bool {
-	heartbeatLifetime := 2 * leaseDuration
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	balance, directCount, relayedCount, now := 0, 0, 0, s.runtime.Now()
-	for _, state := range s.servers {
-		if !state.isDown() {
-			// Health outlives a term. A server that no relay reaches either may be dead or have a new address, which is no evidence against this process.
-			health := s.endpoint.GetHealth(state.GetPeer())
-			if balance--; health.GetState() == rpc.PeerRelayed && health.GetFailureDuration() > 2*downPollCount*s.options.StorageTimeout && !isCutInherited(state.GetPeer()) {
-				relayedCount++
-			} else {
-				directCount++
-			}
-		} else if state.heardAt > state.failingSince+2*downPollCount*s.options.StorageTimeout && now-state.heardAt < heartbeatLifetime && state.failedPollCount > 2*downPollCount {
-			balance++
-		}
-	}
-	return balance > 0 || directCount == 0 && relayedCount > 0
-}
-
 // WakeRounds asks for the next round.
 func (s *Planner) WakeRounds() { s.wakeRound.Notify() }
 

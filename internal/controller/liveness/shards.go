@@ -1,0 +1,63 @@
+package liveness
+
+import (
+	"slices"
+
+	"tenure/internal/cluster/clustermap"
+)
+
+// listTargets returns the members over which the shards should be spread. Those on probation count only if there are no others.
+func (p *planner) listTargets() []clustermap.IncarnationID {
+	targets := p.listMembers(func(member clustermap.Member) bool { return p.isPreferred(member) && !member.Dedicated })
+	if steady := slices.DeleteFunc(slices.Clone(targets), func(member clustermap.IncarnationID) bool { return p.Rows[member].IsOnProbation }); len(steady) > 0 {
+		return steady
+	}
+	return targets
+}
+
+// listReceivers returns the best set of members that is not empty, for the shards that have no owner.
+func (p *planner) listReceivers() []clustermap.IncarnationID {
+	// A new incarnation has no failed probe yet, but may lie behind the same cut link as its predecessor.
+	receivers := slices.DeleteFunc(p.listTargets(), func(member clustermap.IncarnationID) bool { return p.GetState(member) == StateUnanswered })
+	for _, isAcceptable := range []func(clustermap.Member) bool{
+		p.isPreferred,
+		func(member clustermap.Member) bool {
+			return member.CanOwnShards() && p.GetState(member.Incarnation).IsReachable()
+		},
+		func(member clustermap.Member) bool { return member.IsEligible() },
+		func(clustermap.Member) bool { return true },
+	} {
+		if len(receivers) == 0 {
+			receivers = p.listMembers(func(member clustermap.Member) bool { return p.isLive(member) && isAcceptable(member) })
+		}
+	}
+	return receivers
+}
+
+func (p *planner) planShards() {
+	shardCounts := p.draft.CountShards()
+	if slices.ContainsFunc(p.draft.Shards, func(shard clustermap.Shard) bool { return shard.Owner == 0 }) {
+		receivers := p.listReceivers()
+		p.addTransition(Transition{Kind: AssignShards, Targets: receivers})
+	}
+	if len(p.sealed) > 0 {
+		return
+	}
+	// A member that joined through a relay, from behind a cut link, would receive shards and be sealed, repeatedly.
+	p.addTransition(Transition{Kind: BalanceShards, Targets: slices.DeleteFunc(p.listTargets(), func(member clustermap.IncarnationID) bool {
+		return shardCounts[member] == 0 && !p.GetState(member).HasAnswered()
+	})})
+}
+
+// PredictSuccessors returns the members that would receive the shards of suspect, so that they can read its log before its seal ends.
+func PredictSuccessors(current *clustermap.Map, snapshot *Snapshot, suspect clustermap.IncarnationID) (successors []clustermap.IncarnationID) {
+	p := &planner{Snapshot: snapshot, draft: clustermap.NewDraft(current)}
+	p.draft.SealMember(suspect, 0, nil)
+	p.draft.AssignShards(slices.DeleteFunc(p.listTargets(), func(member clustermap.IncarnationID) bool { return snapshot.Rows[member].IsSuspected }))
+	for id, shard := range p.draft.Shards {
+		if shard.Owner != 0 && current.Shards[id].Owner == suspect && !slices.Contains(successors, shard.Owner) {
+			successors = append(successors, shard.Owner)
+		}
+	}
+	return successors
+}
