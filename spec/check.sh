@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check.sh [quick|full] [copies|identical|log|map|move|pipeline|plan|quorum|retention|rollback|shard|witness]...   (default: quick, all models)
+# Usage: check.sh [quick|full] [content|copies|identical|log|map|move|pipeline|plan|quorum|retention|role|rollback|shard|witness]...   (default: quick, all models)
 #
 # quick checks small bounds in under two minutes; full adds the large bounds.
 # Prints one line per case. Exits with 1 if any result differs from the expected
@@ -55,6 +55,12 @@ check_case() {
 
 check_large_case() {
 	[[ $scope == quick ]] || check_case "$@"
+}
+
+check_content() {
+	check_case content pass
+	check_case content part_matches MUTANT_GATEWAY_DECIDES
+	check_case content part_matches MUTANT_ANY_PARTS
 }
 
 check_copies() {
@@ -152,6 +158,14 @@ check_move() {
 	done
 }
 
+check_role() {
+	check_case role pass
+	local mutant
+	for mutant in ROLE_BY_NAME NO_REVOCATION_ON_UPDATE NO_WAIT_FOR_OWNERS; do
+		check_case role was_permitted "MUTANT_$mutant"
+	done
+}
+
 check_rollback() {
 	check_case rollback pass LAST_BOOT_ID=2
 	check_large_case rollback pass
@@ -222,12 +236,12 @@ check_witness() {
 	check_case witness restored_batches PROBE_SURVIVAL BATCH_COUNT=1
 }
 
-(($# > 0)) || set -- copies identical log map move pipeline plan quorum retention rollback shard witness
+(($# > 0)) || set -- content copies identical log map move pipeline plan quorum retention role rollback shard witness
 for model in "$@"; do
 	case $model in
-	copies | identical | log | map | move | pipeline | plan | quorum | retention | rollback | shard | witness) "check_$model" ;;
+	content | copies | identical | log | map | move | pipeline | plan | quorum | retention | role | rollback | shard | witness) "check_$model" ;;
 	*)
-		echo "unknown model '$model': expected copies, identical, log, map, move, pipeline, plan, quorum, retention, rollback, shard or witness" >&2
+		echo "unknown model '$model': expected content, copies, identical, log, map, move, pipeline, plan, quorum, retention, role, rollback, shard or witness" >&2
 		exit 2
 		;;
 	esac

@@ -73,6 +73,8 @@ conditional-only      every write and delete needs If-Match: ETAG or If-None-Mat
 patch-or-conditional  the same, but a patch needs no condition`,
 	}
 	return newCommandGroup("rule", "Manage write rules", bindAdminAction(set, setWriteRule),
+		bindAdminAction(&cobra.Command{Use: "check BUCKET[/PREFIX]", Short: "List the objects whose keys do not end with their SHA-256", Args: requireArguments(1)},
+			checkBlobs),
 		bindAdminAction(&cobra.Command{Use: "delete BUCKET[/PREFIX]", Short: "Remove the rule of a prefix", Args: requireArguments(1)},
 			func(c adminContext) error { return changeScope(c, "rule", "rule", c.ControllerClient.DeleteWriteRule) }),
 		bindAdminAction(&cobra.Command{Use: "list", Short: "List the write rules of every bucket", Args: requireArguments(0)},
@@ -91,6 +93,25 @@ func setWriteRule(c adminContext) error {
 	return changeScope(c, "rule", "rule", func(bucket, prefix string) error {
 		return c.ControllerClient.SetWriteRule(object.Caller{}, bucket, clustermap.WriteRule{Prefix: prefix, Kind: kind})
 	})
+}
+
+func checkBlobs(c adminContext) error {
+	bucket, prefix, err := parseScope(c.arguments[0])
+	if err != nil {
+		return err
+	}
+	report, err := c.CheckBlobs(bucket, prefix)
+	for _, key := range report.WrongKeys {
+		c.printf("%q\n", key)
+	}
+	if err != nil {
+		return fmt.Errorf("the check is incomplete: %w", err)
+	}
+	fmt.Fprintf(c.progress, "Found %d objects, and read the %d that were not verified when they were written.\n", report.BlobCount, report.ReadCount)
+	if len(report.WrongKeys) > 0 {
+		return fmt.Errorf("%d keys do not end with the SHA-256 of their objects; delete them with an administrator's key", len(report.WrongKeys))
+	}
+	return nil
 }
 
 func newPublicCommand() *cobra.Command {

@@ -106,9 +106,7 @@ func (l *pendingLookup) decodeVersion(reply *metadatarpc.Reply) (*object.Object,
 	if _, err := version.UnmarshalMsg(reply.Object); err != nil {
 		return nil, fmt.Errorf("decode the entry of bucket=%q key=%q: %w", l.name.Bucket, l.name.Key, err)
 	}
-	if version.Writer != "" && version.WriterJob != "" {
-		version.Writer += " " + version.WriterJob
-	}
+	version.Writer = version.FormatWriter(version.Writer)
 	g.contention.observeRead(clustermap.HashKey(bucket, l.name.Key), version.ETag)
 	return version, nil
 }

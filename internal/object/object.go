@@ -87,6 +87,14 @@ type Object struct {
 	PiecesOffset int64 `msg:"-"`
 }
 
+// FormatWriter returns the value of Writer, given the access key ID or the role that WriterNumber stands for.
+func (o *Object) FormatWriter(id string) string {
+	if id == "" || o.WriterJob == "" {
+		return id
+	}
+	return id + " " + o.WriterJob
+}
+
 // ContentCheck says whether the last segment of a key is the SHA-256 of a body (R41). Its values are stored.
 type ContentCheck uint8
 

@@ -133,20 +133,30 @@ func (r *accessRound) checkGrant() (isFinished bool) {
 	return isFinished && r.expectStep("a put within the grant", r.firstPut, nil)
 }
 
-// checkRevocation also continues a request that was authenticated before the revocation, as a paused gateway does.
 func (r *accessRound) checkRevocation() (isFinished bool) {
+	withdrawGrant := func() bool {
+		return r.sendUnrecorded(func(gateway *role.Gateway) error {
+			return gateway.ControllerClient.UpdateAccessKey(r.accessKeyID, &controllerrpc.Permissions{Grants: []clustermap.Grant{{Bucket: "other"}}}, nil)
+		}) == nil
+	}
+	late := r.getGrantedName("late")
+	return r.continueAcrossChange(withdrawGrant, r.getGrantedName("first"), late, errDenied) &&
+		r.expectStep("P4: the replay of a put after a revocation", r.firstPut, nil) &&
+		r.expectStep("R30: a put after a revocation", r.newStep(r.preparePut(late)), errDenied) &&
+		r.expectAbsent("R30: a read of a key that was put after a revocation", late)
+}
+
+// continueAcrossChange authenticates a request before change, and continues it afterwards, as a paused gateway does.
+// Its put of written, and its reads of the key existing and of the bucket, must all return expected.
+func (r *accessRound) continueAcrossChange(change func() (isFinished bool), existing, written object.Name, expected error) (isFinished bool) {
 	var earlier api.Request
 	paused := r.chooseNode(roleGateway)
 	pausedGateway, sender := paused.gateway, *r.client
 	sender.pinnedGateway = paused
-	withdrawGrant := func(gateway *role.Gateway) error {
-		return gateway.ControllerClient.UpdateAccessKey(r.accessKeyID, &controllerrpc.Permissions{Grants: []clustermap.Grant{{Bucket: "other"}}}, nil)
-	}
-	if sender.sendAttempt(r.newStep(func(request *api.Request) error { earlier = *request; return nil })) != nil || r.sendUnrecorded(withdrawGrant) != nil {
+	if sender.sendAttempt(r.newStep(func(request *api.Request) error { earlier = *request; return nil })) != nil || !change() {
 		return false
 	}
-	late := r.getGrantedName("late")
-	calls := []func(*api.Request) error{r.preparePut(late), prepareLookup(r.getGrantedName("first")), func(request *api.Request) error {
+	calls := []func(*api.Request) error{r.preparePut(written), prepareLookup(existing), func(request *api.Request) error {
 		_, err := request.GetBucket(mainBucket)
 		return err
 	}}
@@ -155,11 +165,10 @@ func (r *accessRound) checkRevocation() (isFinished bool) {
 			break
 		}
 		err := r.callGateway(paused, r.scenario.ClientTimeout, func(*role.Gateway) error { return call(new(earlier)) })
-		if isDefinite(err) && !isDenial(err) {
-			r.Fail(fmt.Errorf("R30: call %d of a request that was authenticated before a revocation returned %q", index, fmt.Sprint(err)))
+		if isDenial(err) {
+			err = errDenied
 		}
+		r.expectResult(fmt.Sprintf("R30: call %d of a request that was authenticated before a change of its permissions", index), err, expected)
 	}
-	return r.expectStep("P4: the replay of a put after a revocation", r.firstPut, nil) &&
-		r.expectStep("R30: a put after a revocation", r.newStep(r.preparePut(late)), errDenied) &&
-		r.expectAbsent("R30: a read of a key that was put after a revocation", late)
+	return true
 }

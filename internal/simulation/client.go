@@ -13,6 +13,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway/api"
+	"tenure/internal/gateway/session"
 	"tenure/internal/gateway/sigv4"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
@@ -32,7 +33,7 @@ var errNoResponse = errors.New("no response from the gateway")
 func isDefinite(err error) bool {
 	for _, refusal := range []error{
 		nil, object.ErrNoSuchKey, object.ErrNoSuchBucket, object.ErrBucketExists, object.ErrBucketNotEmpty, object.ErrPreconditionFailed,
-		object.ErrSourcePrecondition, object.ErrRequestMismatch, object.ErrCreateOnly, object.ErrNoSuchUpload, object.ErrInvalidPart,
+		object.ErrSourcePrecondition, object.ErrRequestMismatch, object.ErrCreateOnly, object.ErrNoSuchUpload, object.ErrInvalidPart, object.ErrContentMismatch,
 	} {
 		if errors.Is(err, refusal) {
 			return true
@@ -121,6 +122,8 @@ type client struct {
 	gatewayIndex int
 	// accessKeyID is clientKeyID if it is empty.
 	accessKeyID string
+	// jobCredentials, if set, replaces the access key.
+	jobCredentials *session.Credentials
 	// pinnedGateway, if set, receives every attempt.
 	pinnedGateway *node
 }
@@ -154,11 +157,17 @@ func (c *client) newRequest(operation history.Operation, execute func(*role.Gate
 // newAPIRequest returns a request that is authenticated, stamped and authorized as one of a front end is. Its ID is the RequestID of its operation.
 func (c *client) newAPIRequest(operation history.Operation, execute func(*api.Request, *history.Operation) error) *request {
 	keyID, created := cmp.Or(c.accessKeyID, clientKeyID), &request{operation: operation, windowEnd: c.getWindowEnd()}
+	password := sigv4.DeriveSecret(clusterSecret, keyID, secretSalt)
+	if c.jobCredentials != nil {
+		keyID, password = c.jobCredentials.AccessKeyID, c.jobCredentials.GetPassword()
+	}
 	created.execute = func(gateway *role.Gateway, arrivedAt clustermap.ClusterTime, record *history.Operation) error {
 		request := gateway.API.NewRequest()
 		request.ID, request.ArrivedAt = record.RequestID, arrivedAt
-		// No simulated key expires, so the time is irrelevant.
-		if err := request.AuthenticatePassword([]byte(keyID), []byte(sigv4.DeriveSecret(clusterSecret, keyID, secretSalt)), time.Time{}); err != nil {
+		// No simulated credentials expire, so the time is irrelevant.
+		if err := request.AuthenticatePassword([]byte(keyID), []byte(password), time.Time{}); errors.Is(err, api.ErrSessionRevoked) {
+			return errDenied
+		} else if err != nil {
 			return err
 		}
 		return execute(&request, record)

@@ -69,6 +69,7 @@ func TestSeeds(t *testing.T) {
 	if summary.RunCount >= 100 {
 		for kind, minimumPerRun := range map[string]float64{
 			"requests: acknowledged writes": 30, "requests: refused writes": 10, "requests: replayed writes": 10, "requests: reads": 30,
+			"reached: job revoked": 0.05, "reached: verified content": 0.2,
 			"reached: grant revoked":       0.2,
 			"reached: shard moved by seal": 0.2, "reached: shard moved by release": 0.2, "reached: volume copied": 0.1, "reached: bucket deleted": 0.2,
 			"reached: read of an evicted object": 1, "reached: cached object refreshed": 0.05, "reached: group removed": 0.02,

@@ -44,6 +44,12 @@ func startWorkload(c *cluster) *workload {
 	if c.DrawChance(0.3) {
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 4}).runAccessRounds)
 	}
+	if c.DrawChance(0.2) {
+		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 20}).runJobRounds)
+	}
+	if c.DrawChance(0.2) {
+		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 21}).runContentRounds)
+	}
 	if c.scenario.ChangesCopyCounts {
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 5}).runCopyCountChanges)
 	}

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
@@ -119,7 +118,7 @@ func (r *Request) Authenticate(id, sessionToken []byte, now time.Time, isProved 
 func (r *Request) AuthenticatePassword(id, password []byte, now time.Time) error {
 	var sessionToken []byte
 	if session.IsSessionID(id) {
-		password, sessionToken, _ = bytes.Cut(password, []byte(":"))
+		password, sessionToken = session.SplitPassword(password)
 	}
 	return r.Authenticate(id, sessionToken, now, func(secret Secret) bool {
 		text, err := secret.Resolve()

@@ -25,15 +25,16 @@ const (
 )
 
 var (
-	errAnonymous      = newError(403, "AccessDenied", "The request has no credentials. Only GET and HEAD of an object under a public prefix need none.")
-	errChallenge      = newChallenge(errAnonymous.message)
-	errBasicMismatch  = newChallenge("The user name and password are not an access key's ID and secret.")
-	errTokenMismatch  = newChallenge("The token is not an access key's ID and secret, joined by a colon.")
-	errUnknownKey     = newError(403, "InvalidAccessKeyId", "The access key ID does not exist.")
-	errInvalidToken   = newError(400, "InvalidToken", "The session token does not belong to the access key ID, or another cluster has issued it.")
-	errSessionRevoked = newError(403, "AccessDenied", "The credentials are revoked: their role was deleted, or no longer trusts the job.")
-	errNoSessionToken = newError(403, errUnknownKey.code, "The access key ID belongs to a job, so the request needs its session token too.")
-	errBasicInClear   = newError(403, "AccessDenied", "Basic or Bearer authentication from another machine needs HTTPS, because it transmits the secret. "+
+	errAnonymous         = newError(403, "AccessDenied", "The request has no credentials. Only GET and HEAD of an object under a public prefix need none.")
+	errChallenge         = newChallenge(errAnonymous.message)
+	errBasicMismatch     = newChallenge("The user name and password are not an access key's ID and secret.")
+	errTokenMismatch     = newChallenge("The token is not an access key's ID and secret, joined by a colon.")
+	errUnknownKey        = newError(403, "InvalidAccessKeyId", "The access key ID does not exist.")
+	errInvalidToken      = newError(400, "InvalidToken", "The session token does not belong to the access key ID, or another cluster has issued it.")
+	errSessionRevoked    = newError(403, "AccessDenied", "The credentials are revoked: their role was deleted, or no longer trusts the job.")
+	errNoSessionToken    = newError(403, errUnknownKey.code, "The access key ID belongs to a job, so the request needs its session token too.")
+	errNoTokenInPassword = newChallenge("The access key ID belongs to a job, whose password is its secret and its session token, joined by a dot.")
+	errBasicInClear      = newError(403, "AccessDenied", "Basic or Bearer authentication from another machine needs HTTPS, because it transmits the secret. "+
 		"Set s3.certificate_file, or s3.proxy_terminates_tls if clients connect through an HTTPS proxy.")
 	errBasicFromPage = newError(403, "AccessDenied", "A web page cannot write with Basic authentication, because a browser adds those credentials by itself.")
 )
@@ -168,7 +169,11 @@ func (a *authenticator) authenticateSecret(r *request, text []byte, mismatch err
 	if !hasColon {
 		return mismatch
 	}
-	return convertAuthenticationError(r.api.AuthenticatePassword(id, password, r.startedAt), mismatch, mismatch)
+	err := r.api.AuthenticatePassword(id, password, r.startedAt)
+	if errors.Is(err, api.ErrUnknownKey) && session.IsSessionID(id) {
+		return errNoTokenInPassword
+	}
+	return convertAuthenticationError(err, mismatch, mismatch)
 }
 
 // isConfidential reports whether a secret in r's headers was hidden from the network.

@@ -54,7 +54,13 @@ type Credentials struct {
 }
 
 // GetPassword returns the password of Basic authentication, which has no field for the session token.
-func (c Credentials) GetPassword() string { return c.SecretAccessKey + ":" + c.SessionToken }
+func (c Credentials) GetPassword() string { return c.SecretAccessKey + "." + c.SessionToken }
+
+// SplitPassword is the inverse of Credentials.GetPassword.
+func SplitPassword(password []byte) (secret, sessionToken []byte) {
+	secret, sessionToken, _ = bytes.Cut(password, []byte("."))
+	return secret, sessionToken
+}
 
 // GetBearerToken returns the token of Bearer authentication.
 func (c Credentials) GetBearerToken() string { return c.AccessKeyID + ":" + c.GetPassword() }

@@ -41,7 +41,7 @@ type Version struct {
 	SizeBytes  int64     `json:"size_bytes"`
 	ModifiedAt time.Time `json:"modified_at"`
 	RequestID  string    `json:"request_id"`
-	// Writer is the ID of the access key that wrote the version, or empty if format 1 stored it.
+	// Writer is the ID of the access key, or the role and the job, that wrote the version, or empty if format 1 stored it.
 	Writer string  `json:"writer"`
 	Pieces []Piece `json:"pieces"`
 }
@@ -84,7 +84,7 @@ func (c *Client) Locate(bucketName, key string) (*Location, error) {
 	}
 	location.Version = &Version{
 		ETag: found.ETag.String(), SizeBytes: found.Size, ModifiedAt: time.UnixMilli(found.ModifiedAt).UTC(),
-		RequestID: hex.EncodeToString(found.Creator.ID[:]), Writer: reply.Writer, Pieces: make([]Piece, len(found.Pieces)),
+		RequestID: hex.EncodeToString(found.Creator.ID[:]), Writer: found.FormatWriter(reply.Writer), Pieces: make([]Piece, len(found.Pieces)),
 	}
 	return location, sched.RunParallel(c.Endpoint.Runtime, len(found.Pieces), 4, func(index int) (err error) {
 		location.Version.Pieces[index], err = c.verifyPiece(found.Pieces[index], bucket.ID)
