@@ -64,7 +64,8 @@ func listBuckets(header string, printRows func(c adminContext, bucket clustermap
 
 func newRuleCommand() *cobra.Command {
 	set := &cobra.Command{
-		Use: "set BUCKET[/PREFIX] create-only|content-addressed|conditional-only|patch-or-conditional", Short: "Restrict writes to the keys with a prefix", Args: requireArguments(2),
+		Use: "set BUCKET[/PREFIX] create-only|content-addressed|conditional-only|patch-or-conditional", Short: "Restrict writes to the keys with a prefix",
+		Args: requireArguments(2),
 		Long: `Restrict writes to the keys with a prefix. Every owner enforces the rule when the command returns.
 
 create-only           an object never changes; only an administrator, expiry or eviction deletes it

@@ -69,6 +69,7 @@ func (t *targetFlags) describeCluster() (cluster localcluster.Description, err e
 		}
 	default:
 		cluster.AccessKey, cluster.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+		t.options.SessionToken = os.Getenv("AWS_SESSION_TOKEN")
 		if cluster.AccessKey == "" || cluster.SecretKey == "" {
 			err = errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --cluster or --config")
 		}

@@ -31,7 +31,9 @@ const (
 var exchangeBackoff = sched.Backoff{MinDelay: 250 * time.Millisecond, MaxDelay: 4 * time.Second}
 
 // credentialPrinters has the values of --format.
-var credentialPrinters = map[string]func(io.Writer, session.Credentials) error{"shell": printShellExports, "process": printProcessCredentials, "bazel": printBazelCredentials}
+var credentialPrinters = map[string]func(io.Writer, session.Credentials) error{
+	"shell": printShellExports, "process": printProcessCredentials, "bazel": printBazelCredentials,
+}
 
 func newCredentialsCommand() *cobra.Command {
 	command := &cobra.Command{

@@ -19,7 +19,8 @@ import (
 )
 
 func newJobRoleCommand() *cobra.Command {
-	return newCommandGroup("role", "Manage the roles that give CI jobs temporary credentials", newRoleCreateCommand(), newRoleUpdateCommand(), newRoleListCommand(),
+	return newCommandGroup("role", "Manage the roles that give CI jobs temporary credentials", newRoleCreateCommand(), newRoleUpdateCommand(),
+		newRoleListCommand(),
 		bindAdminAction(&cobra.Command{Use: "delete NAME", Short: "Delete a role, and revoke the credentials of its jobs", Args: requireArguments(1)},
 			func(c adminContext) error {
 				return explainRoleError(c.arguments[0], c.ControllerClient.DeleteRole(c.arguments[0]))

@@ -28,8 +28,10 @@ func startJobFixture(t *testing.T) *jobFixture {
 		response.WriteHeader(http.StatusForbidden)
 	}))
 	t.Cleanup(proxy.Close)
-	f.environment = append(slices.DeleteFunc(f.environment, func(variable string) bool { return strings.Contains(variable, "ACCESS_KEY") }), "HTTPS_PROXY="+proxy.URL)
-	roles := strings.NewReplacer("https://token.actions.githubusercontent.com", f.issuer.URL, "https://gitlab.example.com", f.issuer.URL).Replace(readPageSnippet(t, "jobs.md", "Roles"))
+	f.environment = append(slices.DeleteFunc(f.environment, func(variable string) bool { return strings.Contains(variable, "ACCESS_KEY") }),
+		"HTTPS_PROXY="+proxy.URL)
+	issuerReplacer := strings.NewReplacer("https://token.actions.githubusercontent.com", f.issuer.URL, "https://gitlab.example.com", f.issuer.URL)
+	roles := issuerReplacer.Replace(readPageSnippet(t, "jobs.md", "Roles"))
 	require.NotContains(t, roles, "https://")
 	f.runScript(roles)
 	f.writeFile("artifact.tar", []byte("artifact"))
@@ -52,7 +54,8 @@ func TestGitHubActionsRecipe(t *testing.T) {
 		_ = json.NewEncoder(response).Encode(map[string]string{"value": token})
 	}))
 	defer tokenService.Close()
-	f.environment = append(f.environment, "ACTIONS_ID_TOKEN_REQUEST_URL="+tokenService.URL+"/?api-version=2.0", "ACTIONS_ID_TOKEN_REQUEST_TOKEN=token", "GITHUB_REF=refs/pull/12/merge")
+	f.environment = append(f.environment, "ACTIONS_ID_TOKEN_REQUEST_URL="+tokenService.URL+"/?api-version=2.0", "ACTIONS_ID_TOKEN_REQUEST_TOKEN=token",
+		"GITHUB_REF=refs/pull/12/merge")
 	const url = `"$AWS_ENDPOINT_URL/cache/pr/refs~pull~12~merge/artifact.tar"`
 	f.runScript(workflow.Jobs["build"].Steps[0].Run + `curl --fail --silent --user "$AWS_ACCESS_KEY_ID:$TENURE_PASSWORD" ` + url + ` | cmp - artifact.tar
 		curl --fail --silent --oauth2-bearer "$TENURE_TOKEN" ` + url + ` | cmp - artifact.tar
@@ -85,7 +88,8 @@ func TestKubernetesTokenWithBoto3AndACredentialProcess(t *testing.T) {
 	f.copyTestData("boto3_web_identity.py")
 	f.runScript("tenure role create pods --issuer " + f.issuer.URL + ` --jwks-file jwks.json --audience tenure --subject 'system:serviceaccount:*:runner' \
 		--job-claim kubernetes.io.pod.uid --write 'cache/pods/${kubernetes.io.namespace}/' --max-session-duration 5m`)
-	require.Contains(t, f.runScript("AWS_ROLE_ARN=arn:aws:iam::000000000000:role/pods AWS_WEB_IDENTITY_TOKEN_FILE=token python boto3_web_identity.py pods/ci/"), ":assumed-role/pods/")
+	output := f.runScript("AWS_ROLE_ARN=arn:aws:iam::000000000000:role/pods AWS_WEB_IDENTITY_TOKEN_FILE=token python boto3_web_identity.py pods/ci/")
+	require.Contains(t, output, ":assumed-role/pods/")
 	f.writeFile(".aws/config", []byte("[default]\ncredential_process = tenure credentials --format process --role pods --token-file token\n"))
 	f.runScript("aws s3 cp artifact.tar s3://cache/pods/ci/")
 	f.requireWriter("pods/ci/artifact.tar", "role/pods system:serviceaccount:ci:runner 778a530c")
@@ -98,7 +102,8 @@ func TestBazelWithACredentialHelperAndVerifiedContent(t *testing.T) {
 	}
 	f.writeFile("token", []byte(f.issuer.CreateToken(oidctest.NewGitHubClaims("", "8812"))))
 	f.runScript("tenure rule set cache/main/bazel/cas/ content-addressed; mv bazel first; cp -r first second")
-	build := `token_file=$HOME/token; bazel() { command bazel --batch --output_base="$PWD.output" "$@"; }; trap 'chmod -R u+w "$PWD.output"' EXIT` + "\n" + readPageSnippet(t, "jobs.md", "Bazel")
+	build := `token_file=$HOME/token; bazel() { command bazel --batch --output_base="$PWD.output" "$@"; }; trap 'chmod -R u+w "$PWD.output"' EXIT` + "\n" +
+		readPageSnippet(t, "jobs.md", "Bazel")
 	require.NotContains(t, f.runScript("cd first; "+build), "remote cache hit")
 	require.Contains(t, f.runScript("cd second; "+build), "2 remote cache hit")
 	require.Regexp(t, `[1-9]\d* objects.* read the 0 `, f.runScript("tenure rule check cache/main/bazel/cas/"))

@@ -9,7 +9,7 @@ func init() {
 		newMutant(40, "a job stays trusted after a change of its role", jobFile, "_, err := r.selectTrustedClaims(claims); err != nil", "_, err := r.selectTrustedClaims(claims); err != nil && false"),
 		newMutant(40, "a claim keeps its slashes in a scope", "cluster/clustermap/scope.go", `strings.ReplaceAll(value, "/", "~")`, "value"),
 		newMutant(40, "a cached session keeps the permissions of its first role", sessionFile, "if role != current.role {", "if current.role == nil {"),
-		newMutant(40, "a request does not carry its job", sessionFile, ", Job: current.Job,", ","),
+		newMutant(40, "a request does not carry its job", sessionFile, ", Job: current.Job}", "}"),
 		newMutant(15, "a refresh of credentials changes the scope of request IDs", sessionFile, "s.Job.GetName()", "s.id"),
 		newMutant(15, "the jobs of a role share their request IDs", sessionFile, "s.Job.GetName()", `""`),
 	} {

@@ -43,9 +43,11 @@ func putPlainly(hidesLength bool) blobWriter {
 		}
 		request := mustSucceed(http.NewRequestWithContext(f.t.Context(), http.MethodPut, "http://"+f.GetEndpoints()[1]+"/"+*f.bucket+"/"+key, body))(f.t)
 		request.SetBasicAuth(f.Config.S3.AccessKey, f.Config.S3.SecretKey)
-		response := mustSucceed(http.DefaultClient.Do(request))(f.t)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(f.t, err)
 		defer response.Body.Close()
-		if text := mustSucceed(io.ReadAll(response.Body))(f.t); bytes.Contains(text, []byte("<Code>BadDigest</Code>")) && response.StatusCode == http.StatusBadRequest {
+		text := mustSucceed(io.ReadAll(response.Body))(f.t)
+		if bytes.Contains(text, []byte("<Code>BadDigest</Code>")) && response.StatusCode == http.StatusBadRequest {
 			return "BadDigest"
 		}
 		return http.StatusText(response.StatusCode)
@@ -96,18 +98,21 @@ func testContentProtection(t *testing.T, f *fixture) {
 	f.setContentRule()
 	runner, secret := f.createAccessKey("--write", *f.bucket)
 	require.Equal(t, map[string]int{"OK": 8}, runConcurrently(8, func(index int) string {
-		return getCode(runner.putThrough(runner.selectClient(index), key, document, func(input *s3.PutObjectInput) { input.ContentType = new(fmt.Sprint("text/", index)) }))
+		setContentType := func(input *s3.PutObjectInput) { input.ContentType = new(fmt.Sprint("text/", index)) }
+		return getCode(runner.putThrough(runner.selectClient(index), key, document, setContentType))
 	}))
 	runner.requirePut(getBlobKey(nil), nil)
 	runner.requirePut("outside", document)
 	require.Equal(t, "PreconditionFailed", getCode(runner.putObject(key, document, setIfAbsent)))
 	require.Equal(t, "AccessDenied", getCode(runner.putObject(key, []byte("other"), setIfMatch(formatETag(document)))))
 	require.Equal(t, "AccessDenied", getCode(runner.deleteObject(key, "")))
-	status, _, _ := f.sendPlain(*f.bucket+":"+secret, "PATCH", "/"+key, `[{"op":"remove","path":"/a"}]`, "Content-Type: application/json-patch+json", "Idempotency-Key: patch")
+	status, _, _ := f.sendPlain(*f.bucket+":"+secret, "PATCH", "/"+key, `[{"op":"remove","path":"/a"}]`, "Content-Type: application/json-patch+json",
+		"Idempotency-Key: patch")
 	require.Equal(t, http.StatusForbidden, status)
 	for _, invalid := range []string{"cas/name", "cas/" + string(bytes.ToUpper([]byte(key[4:]))), "cas/x" + key[4:]} {
 		require.Equal(t, "BadDigest", getCode(runner.putObject(invalid, document)), invalid)
-		require.Equal(t, "BadDigest", getCode(runner.writer.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: &invalid})), invalid)
+		require.Equal(t, "BadDigest", getCode(runner.writer.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: &invalid})),
+			invalid)
 	}
 	f.requireContent(key, document)
 

@@ -54,7 +54,9 @@ const pullRequestFlags = "--subject repo:example/app:pull_request --claim reposi
 
 func (f *jobFixture) newSTSClient(provider aws.CredentialsProvider) *sts.Client {
 	options := f.writer.Options()
-	return sts.New(sts.Options{Region: options.Region, BaseEndpoint: options.BaseEndpoint, HTTPClient: options.HTTPClient, Credentials: provider, RetryMaxAttempts: 1})
+	return sts.New(sts.Options{
+		Region: options.Region, BaseEndpoint: options.BaseEndpoint, HTTPClient: options.HTTPClient, Credentials: provider, RetryMaxAttempts: 1,
+	})
 }
 
 func (f *jobFixture) exchangeToken(token string) (aws.Credentials, error) {
@@ -85,8 +87,9 @@ func (j *job) getBasicCredentials() string {
 func TestJobCredentials(t *testing.T) {
 	scenarios := map[string]func(*testing.T, *fixture){}
 	for name, scenario := range map[string]func(*testing.T, *jobFixture){
-		"GitHub": testGitHubJob, "GitLab": testGitLabJob, "Kubernetes": testKubernetesJob, "authentication methods": testJobAuthentication, "refusals": testExchangeRefusals,
-		"refresh": testRetryAfterRefresh, "revocation": testJobRevocation, "stalled issuer": testStalledIssuer, "commands": testRoleCommands,
+		"GitHub": testGitHubJob, "GitLab": testGitLabJob, "Kubernetes": testKubernetesJob, "authentication methods": testJobAuthentication,
+		"refusals": testExchangeRefusals,
+		"refresh":  testRetryAfterRefresh, "revocation": testJobRevocation, "stalled issuer": testStalledIssuer, "commands": testRoleCommands,
 	} {
 		scenarios[name] = func(t *testing.T, f *fixture) { scenario(t, newJobFixture(f)) }
 	}
@@ -101,7 +104,8 @@ func testGitHubJob(t *testing.T, f *jobFixture) {
 	mustSucceed(runner.copyObject("main/a", "pr/refs~pull~1~merge/a", nil))(t)
 	mustSucceed(runner.completeUpload(runner.uploadParts(s3.CreateMultipartUploadInput{Key: new("pr/refs~pull~1~merge/b")}, []byte("part"))))(t)
 	runner.requirePut("pr/refs~pull~1~merge/c", []byte("{}"))
-	status, _, _ := f.sendPlain(runner.getBasicCredentials(), "PATCH", "/pr/refs~pull~1~merge/c", "[]", "Content-Type: application/json-patch+json", "Idempotency-Key: patch")
+	status, _, _ := f.sendPlain(runner.getBasicCredentials(), "PATCH", "/pr/refs~pull~1~merge/c", "[]", "Content-Type: application/json-patch+json",
+		"Idempotency-Key: patch")
 	require.Less(t, status, http.StatusMultipleChoices)
 	for _, key := range []string{"a", "b", "c"} {
 		_, header, _ := f.sendPlain(runner.getBasicCredentials(), "HEAD", "/pr/refs~pull~1~merge/"+key, "")
@@ -117,7 +121,8 @@ func testGitHubJob(t *testing.T, f *jobFixture) {
 	identity = mustSucceed(f.newSTSClient(f.writer.Options().Credentials).GetCallerIdentity(t.Context(), nil))(t)
 	require.Equal(t, "arn:aws:iam::000000000000:user/"+f.Config.S3.AccessKey, *identity.Arn)
 	require.Equal(t, "InvalidClientTokenId", getCode(f.newSTSClient(sdktest.ProvideCredentials("absent", "secret")).GetCallerIdentity(t.Context(), nil)))
-	require.Equal(t, "SignatureDoesNotMatch", getCode(f.newSTSClient(sdktest.ProvideCredentials(f.Config.S3.AccessKey, "wrong")).GetCallerIdentity(t.Context(), nil)))
+	require.Equal(t, "SignatureDoesNotMatch", getCode(f.newSTSClient(sdktest.ProvideCredentials(f.Config.S3.AccessKey,
+		"wrong")).GetCallerIdentity(t.Context(), nil)))
 }
 
 func testGitLabJob(t *testing.T, f *jobFixture) {
@@ -134,7 +139,8 @@ func testGitLabJob(t *testing.T, f *jobFixture) {
 func testKubernetesJob(t *testing.T, f *jobFixture) {
 	keyPath := filepath.Join(t.TempDir(), "jwks.json")
 	require.NoError(t, os.WriteFile(keyPath, f.issuer.EncodeKeySet(), 0o600))
-	f.createRole("--jwks-file " + keyPath + " --subject system:serviceaccount:ci-*:runner --job-claim kubernetes.io.pod.uid --write BUCKET/${kubernetes.io.namespace}/")
+	f.createRole("--jwks-file " + keyPath + " --subject system:serviceaccount:ci-*:runner " +
+		"--job-claim kubernetes.io.pod.uid --write BUCKET/${kubernetes.io.namespace}/")
 	claims := oidctest.NewKubernetesClaims("ci-a", "778a530c")
 	runner := f.startJob(claims)
 	runner.requirePut("ci-a/key", nil)
@@ -162,8 +168,10 @@ func testJobAuthentication(t *testing.T, f *jobFixture) {
 	}
 	otherToken := f.startJob(oidctest.NewGitHubClaims("1", "2")).credentials.SessionToken
 	for expected, provider := range map[string]aws.CredentialsProvider{
-		"InvalidAccessKeyId": awscredentials.NewStaticCredentialsProvider(id, secret, ""), "InvalidToken": awscredentials.NewStaticCredentialsProvider(id, secret, otherToken),
-		"SignatureDoesNotMatch": awscredentials.NewStaticCredentialsProvider(id, "wrong", token), "OK": awscredentials.NewStaticCredentialsProvider(f.Config.S3.AccessKey, f.Config.S3.SecretKey, token),
+		"InvalidAccessKeyId":    awscredentials.NewStaticCredentialsProvider(id, secret, ""),
+		"InvalidToken":          awscredentials.NewStaticCredentialsProvider(id, secret, otherToken),
+		"SignatureDoesNotMatch": awscredentials.NewStaticCredentialsProvider(id, "wrong", token),
+		"OK":                    awscredentials.NewStaticCredentialsProvider(f.Config.S3.AccessKey, f.Config.S3.SecretKey, token),
 	} {
 		require.Equal(t, expected, getCode(f.putThrough(sdktest.NewClient(f.Cluster, 1, func(options *s3.Options) { options.Credentials = provider }), "key", nil)))
 	}
@@ -252,8 +260,10 @@ func testRoleCommands(t *testing.T, f *jobFixture) {
 		create + " --subject * --read b": "trust every user", create + " --subject s": "read write", create + " --subject s --write b/${ref}-x/": "without the slash",
 		create + " --subject s --write ${ref}": "only in the prefix", create + " --subject s --read b --claim ref": "NAME=PATTERN",
 		create + " --subject s --read b --max-session-duration 13h": "12h", "create a/b --audience a --subject s --read b --issuer " + f.issuer.URL: "name",
-		"create " + *f.bucket + " --audience a --subject s --read b --issuer " + f.issuer.URL: "exists", "update absent --audience a": "does not exist", "delete absent": "does not exist",
-		"update " + *f.bucket + " --issuer http://issuer.invalid": "HTTPS", "update " + *f.bucket + " --subject * --claim=": "trust every user", "update " + *f.bucket: "at least one",
+		"create " + *f.bucket + " --audience a --subject s --read b --issuer " + f.issuer.URL: "exists", "update absent --audience a": "does not exist",
+		"delete absent": "does not exist",
+		"update " + *f.bucket + " --issuer http://issuer.invalid": "HTTPS", "update " + *f.bucket + " --subject * --claim=": "trust every user",
+		"update " + *f.bucket: "at least one",
 	} {
 		output, err := f.RunCommand(strings.Fields("role " + arguments)...)
 		require.Contains(t, fmt.Sprint(output, err), cause, arguments)

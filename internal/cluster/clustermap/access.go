@@ -37,7 +37,8 @@ func (b *Bucket) IsContentAddressed(key string) bool {
 }
 
 var writeRuleNames = [...]string{
-	RuleCreateOnly: "create-only", RuleConditionalOnly: "conditional-only", RulePatchOrConditional: "patch-or-conditional", RuleContentAddressed: "content-addressed",
+	RuleCreateOnly: "create-only", RuleConditionalOnly: "conditional-only", RulePatchOrConditional: "patch-or-conditional",
+	RuleContentAddressed: "content-addressed",
 }
 
 // ParseWriteRuleKind is the inverse of String. Its result is not valid for an unknown name.

@@ -97,7 +97,8 @@ func (r *Role) AdmitJob(token Claims) (Job, error) {
 	}
 	job := Job(strings.Join(nameItems, " ") + "\n" + strings.Join(items, " "))
 	if len(job.GetName()) > MaxJobNameBytes || len(job) > MaxJobBytes {
-		return "", fmt.Errorf("the job's name has %d bytes and the claims that the role uses have %d; the limits are %d and %d", len(job.GetName()), len(job), MaxJobNameBytes, MaxJobBytes)
+		return "", fmt.Errorf("the job's name has %d bytes and the claims that the role uses have %d; the limits are %d and %d", len(job.GetName()), len(job),
+			MaxJobNameBytes, MaxJobBytes)
 	}
 	return job, nil
 }

@@ -60,7 +60,8 @@ func expandScope(template string, claims Claims) (prefix string, used Claims, er
 			return "", nil, fmt.Errorf("the token has no claim %q with a single value, which a scope of the role needs", name)
 		}
 		if strings.Trim(value, ".") == "" || strings.Contains(value, "~") || strings.ContainsFunc(value, unicode.IsControl) || !utf8.ValidString(value) {
-			return "", nil, fmt.Errorf("the value %.300q of the claim %q cannot be part of a scope: it is empty, has only dots, or has a tilde or a control character", value, name)
+			return "", nil, fmt.Errorf("the value %.300q of the claim %q cannot be part of a scope: it is empty, has only dots, or has a tilde or a control character",
+				value, name)
 		}
 		prefix, used = prefix+strings.ReplaceAll(value, "/", "~"), append(used, Claim{Name: name, Value: value})
 	}

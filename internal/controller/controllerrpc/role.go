@@ -75,6 +75,11 @@ func (c *RoleChange) findDefect(kind ChangeKind, name string) string {
 	case max(len(role.Subjects), len(role.Conditions), len(role.JobClaims)) > MaxRuleCount:
 		return fmt.Sprintf("a role has at most %d subject patterns, conditions and job claims each", MaxRuleCount)
 	}
+	return findClaimDefect(role)
+}
+
+// findClaimDefect checks the conditions, the job claims and the scopes of role.
+func findClaimDefect(role *clustermap.Role) string {
 	claimNames := slices.Clone(role.JobClaims)
 	for _, condition := range role.Conditions {
 		claimNames = append(claimNames, condition.Name)

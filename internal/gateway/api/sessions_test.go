@@ -34,7 +34,8 @@ func (s *roleStore) ReloadRole(name string) (*clustermap.Role, clustermap.Versio
 
 func newRoleService() (*api.Service, *roleStore) {
 	role := &clustermap.Role{
-		Name: "ci", Nonce: 1, Subjects: []string{"*"}, MaxSessionDuration: time.Hour, Grants: []clustermap.Grant{{Bucket: "bucket", Prefix: "${sub}/", Writable: true}},
+		Name: "ci", Nonce: 1, Subjects: []string{"*"}, MaxSessionDuration: time.Hour,
+		Grants: []clustermap.Grant{{Bucket: "bucket", Prefix: "${sub}/", Writable: true}},
 	}
 	store, options := &roleStore{role: role, latestRole: role, version: 7}, api.GetDefaultOptions()
 	options.ClusterSecret = clusterSecret

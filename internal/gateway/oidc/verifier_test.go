@@ -130,7 +130,8 @@ func TestDiscoveryAcceptsOnlyAuthenticKeys(t *testing.T) {
 
 func FuzzVerify(f *testing.F) {
 	issuer := oidctest.Start(f)
-	role, verifier, valid := newRole(f, issuer.URL, issuer.EncodeKeySet()), NewVerifier(discardLogger), issuer.CreateToken(oidctest.NewKubernetesClaims("ci", "uid"))
+	role, verifier := newRole(f, issuer.URL, issuer.EncodeKeySet()), NewVerifier(discardLogger)
+	valid := issuer.CreateToken(oidctest.NewKubernetesClaims("ci", "uid"))
 	expected, err := verifier.Verify(valid, role, time.Now())
 	require.NoError(f, err)
 	f.Add(valid)

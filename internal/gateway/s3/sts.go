@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 
+	"tenure/internal/gateway/api"
 	"tenure/internal/gateway/sts"
 )
 
@@ -29,7 +30,8 @@ func serveSTS(r *request) error {
 	}
 	_, query, _ := bytes.Cut(r.target, []byte("?"))
 	document, err := r.server.sts.Serve(&sts.Request{
-		Sender: &r.api, Query: string(query), Body: string(body), IsConfidential: r.server.authenticator.isConfidential(r), ID: string(r.id[:]), ReceivedAt: r.startedAt,
+		Sender: &r.api, Query: string(query), Body: string(body), IsConfidential: r.server.authenticator.isConfidential(r), ID: string(r.id[:]),
+		ReceivedAt: r.startedAt,
 		Authenticate: func() error {
 			digest := sha256.Sum256(body) // Unlike S3, STS has the body's hash in the signature, and in no header.
 			r.fields[fieldPayloadHash] = hex.AppendEncode(nil, digest[:])
@@ -38,6 +40,8 @@ func serveSTS(r *request) error {
 	})
 	if refusal, isRefusal := errors.AsType[*sts.Error](err); isRefusal {
 		return newError(refusal.Status, refusal.Code, "%s", refusal.Message)
+	} else if errors.Is(err, api.ErrAnonymous) {
+		return r.credentials.anonymousRefusal
 	} else if err != nil {
 		return err
 	}

@@ -28,7 +28,9 @@ func (e *Error) IsRetryable() bool {
 
 // Send makes one attempt. A refusal is an *Error.
 func (e *Exchange) Send(ctx context.Context, client *http.Client) (credentials session.Credentials, err error) {
-	form := url.Values{"Action": {actionAssume}, "Version": {apiVersion}, "RoleArn": {e.RoleARN}, "RoleSessionName": {e.SessionName}, "WebIdentityToken": {e.Token}}
+	form := url.Values{
+		"Action": {actionAssume}, "Version": {apiVersion}, "RoleArn": {e.RoleARN}, "RoleSessionName": {e.SessionName}, "WebIdentityToken": {e.Token},
+	}
 	if e.Duration != 0 {
 		form.Set("DurationSeconds", strconv.FormatInt(int64(e.Duration/time.Second), 10))
 	}
@@ -49,11 +51,14 @@ func (e *Exchange) Send(ctx context.Context, client *http.Client) (credentials s
 	var success response
 	if xml.Unmarshal(body, &success) == nil && success.Assumed != nil {
 		result := success.Assumed
-		return session.Credentials{AccessKeyID: result.AccessKeyID, SecretAccessKey: result.SecretAccessKey, SessionToken: result.SessionToken, ExpiresAt: result.ExpiresAt}, nil
+		return session.Credentials{
+			AccessKeyID: result.AccessKeyID, SecretAccessKey: result.SecretAccessKey, SessionToken: result.SessionToken, ExpiresAt: result.ExpiresAt,
+		}, nil
 	}
 	var failure errorResponse
 	if xml.Unmarshal(body, &failure) == nil && failure.Detail.Code != "" {
 		return credentials, newError(reply.StatusCode, failure.Detail.Code, "%s", failure.Detail.Message)
 	}
-	return credentials, newError(reply.StatusCode, "UnexpectedResponse", "%s answered with the HTTP status %d and no document of STS.", e.Endpoint, reply.StatusCode)
+	return credentials, newError(reply.StatusCode, "UnexpectedResponse", "%s answered with the HTTP status %d and no document of STS.", e.Endpoint,
+		reply.StatusCode)
 }

@@ -65,7 +65,7 @@ type Request struct {
 	ReceivedAt     time.Time
 }
 
-// Serve returns the body of a successful response. Its error is an *Error, an error of request.Authenticate, or retryable.
+// Serve returns the body of a successful response. Its error is an *Error, api.ErrAnonymous, an error of request.Authenticate, or retryable.
 func (s *Server) Serve(request *Request) ([]byte, error) {
 	parameters, err := url.ParseQuery(request.Query + "&" + request.Body)
 	if err != nil {
@@ -78,13 +78,27 @@ func (s *Server) Serve(request *Request) ([]byte, error) {
 		result.Assumed, err = s.assumeRole(request, parameters)
 	case actionIdentify:
 		result.Identity, err = identifyCaller(request)
+	case "":
+		err = refuseEmptyRequest(request)
 	default:
-		err = newError(http.StatusBadRequest, "InvalidAction", "The Action %.100q is not implemented. POST / serves %s and %s of STS.", action, actionAssume, actionIdentify)
+		err = newError(http.StatusBadRequest, "InvalidAction", "The Action %.100q is not implemented. POST / serves %s and %s of STS.", action, actionAssume,
+			actionIdentify)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return encodeDocument(result), nil
+}
+
+// refuseEmptyRequest treats a request without an action like any other to the S3 port, whose credentials are checked first.
+func refuseEmptyRequest(request *Request) error {
+	if err := request.Authenticate(); err != nil {
+		return err
+	}
+	if request.Sender.GetPrincipal().IsAnonymous() {
+		return api.ErrAnonymous
+	}
+	return newError(http.StatusBadRequest, "MissingAction", "POST / needs an Action of STS.")
 }
 
 func identifyCaller(request *Request) (*callerIdentity, error) {
@@ -177,8 +191,9 @@ func (s *Server) assumeRole(request *Request, parameters url.Values) (*assumeRes
 	credentials, identity := request.Sender.IssueCredentials(issued), describeSession(issued)
 	subject, _ := claims.FindValue(clustermap.SubjectClaim)
 	return &assumeResult{
-		AccessKeyID: credentials.AccessKeyID, SecretAccessKey: credentials.SecretAccessKey, SessionToken: credentials.SessionToken, ExpiresAt: credentials.ExpiresAt.UTC(),
-		ARN: identity.ARN, UserID: identity.UserID, Subject: subject, Provider: role.Issuer, Audience: role.Audience,
+		AccessKeyID: credentials.AccessKeyID, SecretAccessKey: credentials.SecretAccessKey, SessionToken: credentials.SessionToken,
+		ExpiresAt: credentials.ExpiresAt.UTC(),
+		ARN:       identity.ARN, UserID: identity.UserID, Subject: subject, Provider: role.Issuer, Audience: role.Audience,
 	}, nil
 }
 

@@ -35,7 +35,9 @@ func newFixture(t testing.TB) *fixture {
 	issuer := oidctest.Start(t)
 	keys, err := oidc.ParseIssuerKeys(issuer.EncodeKeySet())
 	require.NoError(t, err)
-	role := clustermap.Role{Name: "ci", Issuer: issuer.URL, IssuerKeys: keys, Audience: oidctest.Audience, Subjects: []string{"repo:example/*"}, MaxSessionDuration: 2 * time.Hour}
+	role := clustermap.Role{
+		Name: "ci", Issuer: issuer.URL, IssuerKeys: keys, Audience: oidctest.Audience, Subjects: []string{"repo:example/*"}, MaxSessionDuration: 2 * time.Hour,
+	}
 	service := api.NewService(roleStore{current: &clustermap.Map{Roles: []clustermap.Role{role}}}, sched.NewSystem(), api.Options{ClusterSecret: []byte("secret")})
 	return &fixture{NewServer(service, sched.NewSystem(), slog.New(slog.DiscardHandler)), issuer}
 }
@@ -47,7 +49,8 @@ func (f *fixture) newForm() url.Values {
 
 func (f *fixture) serveForm(query, body string, isConfidential bool) ([]byte, error) {
 	return f.Serve(&Request{
-		Sender: new(f.service.NewRequest()), Authenticate: func() error { return nil }, Query: query, Body: body, IsConfidential: isConfidential, ReceivedAt: time.Now(),
+		Sender: new(f.service.NewRequest()), Authenticate: func() error { return nil }, Query: query, Body: body, IsConfidential: isConfidential,
+		ReceivedAt: time.Now(),
 	})
 }
 
@@ -93,6 +96,8 @@ func FuzzServe(f *testing.F) {
 		document, err := server.serveForm(query, body, true)
 		if refusal, isRefusal := errors.AsType[*Error](err); isRefusal {
 			document, err = refusal.EncodeDocument("id"), nil
+		} else if errors.Is(err, api.ErrAnonymous) {
+			return
 		}
 		require.NoError(t, err)
 		require.NoError(t, xml.Unmarshal(document, new(response)))

@@ -83,7 +83,8 @@ func (c *Client) isWrongBlob(shard clustermap.ShardID, blob *metadatarpc.Entry) 
 	if err != nil {
 		var reply *metadatarpc.Reply
 		var current object.Object
-		if reply, err = c.callOwner(shard, &metadatarpc.Request{Bucket: blob.Bucket, Key: blob.Key, Lookup: &metadatarpc.Lookup{}}); errors.Is(err, object.ErrNoSuchKey) {
+		reply, err = c.callOwner(shard, &metadatarpc.Request{Bucket: blob.Bucket, Key: blob.Key, Lookup: &metadatarpc.Lookup{}})
+		if errors.Is(err, object.ErrNoSuchKey) {
 			return false, nil
 		} else if err == nil {
 			_, err = current.UnmarshalMsg(reply.Object)

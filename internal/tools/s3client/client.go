@@ -34,7 +34,9 @@ type Options struct {
 	Bucket    string
 	AccessKey string
 	SecretKey string
-	Region    string
+	// SessionToken is set for temporary credentials.
+	SessionToken string
+	Region       string
 	// TLS configures https endpoints. Nil selects the system's roots.
 	TLS *tls.Config
 	// UnsignedPayload omits the body's SHA-256 from the signature.

@@ -57,7 +57,7 @@ func (c *Client) GetPublisherOptions(key string, endpointIndex int) publisher.Op
 		}
 		options.URLs = append(options.URLs, scheme+target.host+"/"+string(sigv4.AppendEncodedPath(nil, c.options.Bucket+"/"+key)))
 	}
-	credentials := aws.Credentials{AccessKeyID: c.options.AccessKey, SecretAccessKey: c.options.SecretKey}
+	credentials := aws.Credentials{AccessKeyID: c.options.AccessKey, SecretAccessKey: c.options.SecretKey, SessionToken: c.options.SessionToken}
 	requestSigner := signer.NewSigner(func(options *signer.SignerOptions) { options.DisableURIPathEscaping = true })
 	options.Sign = func(request *http.Request, body []byte) error {
 		payloadHash := sigv4.UnsignedPayload

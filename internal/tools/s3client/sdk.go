@@ -34,7 +34,7 @@ func (a attemptCounter) Do(request *http.Request) (*http.Response, error) {
 // newSDKClients returns clients whose index, modulo the endpoint count, is that of their endpoint.
 func newSDKClients(c *Client) []*s3.Client {
 	clients := make([]*s3.Client, sdkClientsPerEndpoint*len(c.endpoints))
-	credentials := aws.Credentials{AccessKeyID: c.options.AccessKey, SecretAccessKey: c.options.SecretKey}
+	credentials := aws.Credentials{AccessKeyID: c.options.AccessKey, SecretAccessKey: c.options.SecretKey, SessionToken: c.options.SessionToken}
 	for index := range clients {
 		target, scheme := c.endpoints[index%len(c.endpoints)], "http://"
 		if target.tlsConfig != nil {

@@ -29,7 +29,7 @@ func (c *Client) getPayloadHash(body []byte) []byte {
 // appendHead appends the request line and the headers of request, signed for host at the time now.
 func (c *Client) appendHead(head []byte, host string, request *Request, payloadHash []byte, now time.Time) []byte {
 	head = append(head, request.Method...)
-	signed := sigv4.Request{Method: head[len(head)-len(request.Method):], PayloadHash: payloadHash, Headers: make([]sigv4.Header, 0, 6)}
+	signed := sigv4.Request{Method: head[len(head)-len(request.Method):], PayloadHash: payloadHash, Headers: make([]sigv4.Header, 0, 7)}
 	pathOffset := len(head) + 1
 	head = sigv4.AppendEncodedPath(append(head, " /"...), c.options.Bucket)
 	if request.Key != "" {
@@ -61,6 +61,9 @@ func (c *Client) appendHead(head []byte, host string, request *Request, payloadH
 	state := c.getSigningState(now)
 	appendSignedHeader("x-amz-content-sha256", string(payloadHash))
 	appendSignedHeader("x-amz-date", string(state.timestamp))
+	if c.options.SessionToken != "" {
+		appendSignedHeader("x-amz-security-token", c.options.SessionToken)
+	}
 	if len(request.Headers) > 0 {
 		for name, value := range request.Headers {
 			appendSignedHeader(name, value)

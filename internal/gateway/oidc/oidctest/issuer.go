@@ -117,10 +117,11 @@ func NewGitHubClaims(pullRequest, runID string) Claims {
 	claims := Claims{
 		"sub": "repo:example/app:ref:refs/heads/main", "ref": "refs/heads/main", "ref_type": "branch", "event_name": "push", "repository": "example/app",
 		"repository_id": "74", "repository_owner": "example", "repository_owner_id": "65", "run_id": runID, "run_number": "10", "run_attempt": "1",
-		"workflow": "Build and test", "job_workflow_ref": "example/app/.github/workflows/build.yml@refs/heads/main", "head_ref": "", "runner_environment": "self-hosted",
+		"workflow": "Build and test", "job_workflow_ref": "example/app/.github/workflows/build.yml@refs/heads/main", "head_ref": "",
+		"runner_environment": "self-hosted",
 	}
 	if pullRequest != "" {
-		maps.Copy(claims, Claims{"sub": "repo:example/app:pull_request", "ref": "refs/pull/" + pullRequest + "/merge", "event_name": "pull_request", "head_ref": "fix/a"})
+		maps.Copy(claims, Claims{"sub": "repo:example/app:pull_request", "ref": "refs/pull/" + pullRequest + "/merge", "event_name": "pull_request"})
 	}
 	return claims
 }
@@ -132,8 +133,9 @@ func NewGitLabClaims(branch, jobID string) Claims {
 		isProtected = "true"
 	}
 	return Claims{
-		"sub": "project_path:example/app:ref_type:branch:ref:" + branch, "namespace_id": "72", "namespace_path": "example", "project_id": "20", "project_path": "example/app",
-		"pipeline_id": "574", "pipeline_source": "push", "job_id": jobID, "ref": branch, "ref_type": "branch", "ref_protected": isProtected, "runner_id": 1,
+		"sub": "project_path:example/app:ref_type:branch:ref:" + branch, "namespace_id": "72", "namespace_path": "example", "project_id": "20",
+		"project_path": "example/app",
+		"pipeline_id":  "574", "pipeline_source": "push", "job_id": jobID, "ref": branch, "ref_type": "branch", "ref_protected": isProtected, "runner_id": 1,
 	}
 }
 
