@@ -7,7 +7,7 @@ import (
 )
 
 func (s *Server) handleGetStatus(request *storagerpc.StatusRequest, respond func(*storagerpc.Status, error)) {
-	status := s.GetStatus(request.AllVolumes)
+	status := s.buildStatus(request)
 	if status.MapVersion < request.MapVersion {
 		s.dependencies.Watcher.WaitForVersion(request.MapVersion, 0)
 	}
@@ -28,6 +28,10 @@ func (s *Server) WaitForStatusChange(timeout time.Duration) {
 
 // GetStatus returns what storagerpc.GetStatus reports.
 func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
+	return s.buildStatus(&storagerpc.StatusRequest{AllVolumes: allVolumes})
+}
+
+func (s *Server) buildStatus(request *storagerpc.StatusRequest) storagerpc.Status {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
 	s.table.statusCount++
@@ -54,7 +58,7 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 		}
 		isDamaged := v.isDamaged()
 		mayBeCollected := v.id < s.table.clusterMap.LossAcceptedBelow && v.listed && v.isCaughtUp() && len(v.getIntactRecords()) == 0 && !v.entry.Lost
-		if allVolumes || v.isOpenInMap() || !v.isCaughtUp() || isDamaged || !v.listed || mayBeCollected {
+		if request.AllVolumes && v.entry.ChangedAt >= request.ChangedSince || v.isOpenInMap() || !v.isCaughtUp() || isDamaged || !v.listed || mayBeCollected {
 			status.Volumes = append(status.Volumes, storagerpc.VolumeStatus{
 				ID: v.id, UsedBytes: v.usedBytes, Full: v.usedBytes >= v.entry.CapacityBytes,
 				Sealed: !v.acceptsAppends(), CaughtUp: v.isCaughtUp(), Damaged: isDamaged,

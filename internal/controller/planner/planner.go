@@ -32,9 +32,11 @@ type Planner struct {
 	options  *Options
 	logger   *slog.Logger
 	// relaying is endpoint with relays.
-	relaying    rpc.Endpoint
-	wakeRound   sched.Signal
-	repairs     *repairer
+	relaying  rpc.Endpoint
+	wakeRound sched.Signal
+	repairs   *repairer
+	// indexMutex guards volumes, and precedes repairer.mutex.
+	indexMutex  sync.Mutex
 	volumes     volumeIndex
 	isCongested func() bool
 
@@ -114,6 +116,8 @@ func combineTransitions(transitions []transition) transition {
 // planRound starts copies, and returns the transitions to publish. Unless isPlanDue is set, it returns only urgent ones.
 func (s *Planner) planRound(ctx context.Context, current *clustermap.Map, isPlanDue bool) []transition {
 	view := s.getView(current)
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
 	s.volumes.followMap(current)
 	allocations := s.planVolumes(current, view)
 	isPlanDue = isPlanDue || len(allocations) > 0 && len(allocations)*urgentShareDivisor >= current.Volumes.CountVolumes(clustermap.VolumeOpen)

@@ -25,7 +25,6 @@ func (r *storageReport) addReplicas(volume *clustermap.Volume, replicas serverLi
 	isCopy := func(server *serverState) bool { return server.countsAsCopy(volume.ID) }
 	for index, state := range replicas {
 		server := r.byName[state.Name]
-		server.VolumeCount++
 		server.OpenVolumeCount += countIf(volume.State == clustermap.VolumeOpen)
 		server.IncompleteVolumeCount += countIf(state.isHealthy() && !isCopy(state))
 		if !replicas.matchesAny(func(other *serverState) bool { return other != state && isCopy(other) }) {
@@ -45,7 +44,7 @@ func (r *storageReport) addReplicas(volume *clustermap.Volume, replicas serverLi
 	hasRecords := volume.State == clustermap.VolumeSealed || isOpenWithRecords
 	r.summary.MissingReplicaCount += countIf(hasRecords && volume.LacksReplica())
 	r.summary.SingleCopyCount += countIf(copyCount == 1)
-	r.summary.SharedZoneCount += countIf(hasRecords && replicas.countZones() < min(len(replicas), r.zoneCount))
+	r.summary.SharedZoneCount += countIf(isOpenWithRecords && replicas.countZones() < min(len(replicas), r.zoneCount))
 	r.summary.PendingCopyCount += countIf(isOpenWithRecords && canSpanZones(replicas, r.zones))
 }
 
@@ -67,7 +66,6 @@ func (r *storageReport) addOtherHolders(volume *clustermap.Volume, replicas, sen
 		r.hostRiskCounts[sender.Host]++
 	}
 	for _, name := range volume.FormerServers {
-		r.byName[name].VolumeCount++
 		r.serverRiskCounts[name] += countIf(r.view.byName[name].isHealthy())
 	}
 	r.summary.UnmergedCount += countIf(volume.IsUnmerged())
@@ -77,46 +75,55 @@ func (r *storageReport) addOtherHolders(volume *clustermap.Volume, replicas, sen
 // DescribeStorage fills the storage servers, volumes and copies of status.
 func (s *Planner) DescribeStorage(current *clustermap.Map, status *controllerrpc.Status) {
 	status.Copies = s.repairs.listCopies()
-	status.StorageServers, status.Volumes = describeStorage(current, repairPolicy{view: s.getView(current), repairDelay: s.options.RepairDelay})
+	view := s.getView(current)
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
+	s.volumes.followMap(current)
+	status.StorageServers, status.Volumes = describeStorage(&s.volumes, s.volumes.listNotableVolumes(view), repairPolicy{view: view, repairDelay: s.options.RepairDelay})
 	for _, running := range status.Copies {
 		status.Volumes.RebalanceCopyCount += countIf(running.Reason == moveForRebalance.String())
 	}
 }
 
-// describeStorage returns the status of each storage server, and the totals over all volumes.
-func describeStorage(current *clustermap.Map, policy repairPolicy) ([]controllerrpc.StorageStatus, controllerrpc.VolumeSummary) {
-	view := policy.view
+// describeStorage returns the status of each storage server, and the totals over all volumes. It takes from index the counts of all but notable.
+func describeStorage(index *volumeIndex, notable []*clustermap.Volume, policy repairPolicy) ([]controllerrpc.StorageStatus, controllerrpc.VolumeSummary) {
+	current, view := index.current, policy.view
 	report := &storageReport{
 		view: view, byName: make(map[string]*controllerrpc.StorageStatus, len(view.servers)), serverRiskCounts: map[string]int{}, hostRiskCounts: map[string]int{},
 		zoneCount: serverList(view.servers).countZones(),
 		zones:     view.listZonesWithSpace(),
 	}
 	servers := make([]controllerrpc.StorageStatus, len(view.servers))
-	for index, state := range view.servers {
-		servers[index], report.byName[state.Name] = describeServer(state, policy), &servers[index]
+	for serverIndex, state := range view.servers {
+		servers[serverIndex], report.byName[state.Name] = describeServer(state, policy), &servers[serverIndex]
+		servers[serverIndex].VolumeCount = len(index.byServer[state.Name])
 	}
 	summary := &report.summary
-	summary.PendingCopyCount = len(policy.listPendingMoves(current.Volumes.IterateVolumes()))
-	stateCounts := [...]*int{clustermap.VolumeOpen: &summary.OpenCount, clustermap.VolumeSealed: &summary.SealedCount, clustermap.VolumeCondemned: &summary.CondemnedCount}
+	summary.PendingCopyCount = len(policy.listPendingMoves(slices.Values(notable)))
+	summary.OpenCount, summary.SealedCount = current.Volumes.CountVolumes(clustermap.VolumeOpen), current.Volumes.CountVolumes(clustermap.VolumeSealed)
+	summary.CondemnedCount = current.Volumes.CountVolumes(clustermap.VolumeCondemned)
+	for zoneCount, sealedCount := range index.sealedSharingZone {
+		summary.SharedZoneCount += sealedCount * countIf(zoneCount < report.zoneCount)
+	}
 	handovers := view.listHandovers(current)
-	for volume := range current.Volumes.IterateVolumes() {
-		*stateCounts[volume.State]++
+	for _, volume := range notable {
 		replicas := view.getReplicas(volume)
 		report.addReplicas(volume, replicas)
 		report.addOtherHolders(volume, replicas, handovers[volume.ID])
 	}
 	writable := selectWritable(current, view)
-	for index, state := range view.servers {
+	for serverIndex, state := range view.servers {
+		server := &servers[serverIndex]
 		if state.Draining && state.isHealthy() {
 			// The server reports the handover of a replica only once it has the map that has moved it. A copy to it is discarded when it ends.
 			reportedCount := state.status.ListedVolumeCount
 			for _, replica := range state.status.Volumes {
 				reportedCount += countIf(replica.Unlisted && !replica.Unrepairable)
 			}
-			servers[index].VolumeCount = max(servers[index].VolumeCount, reportedCount)
+			server.VolumeCount = max(server.VolumeCount, reportedCount)
 		}
-		servers[index].StopRisk = findStopRisk(writable, report.serverRiskCounts[state.Name], func(other *serverState) bool { return other == state })
-		servers[index].HostStopRisk = findStopRisk(writable, report.hostRiskCounts[state.Host], func(other *serverState) bool { return other.Host == state.Host })
+		server.StopRisk = findStopRisk(writable, report.serverRiskCounts[state.Name], func(other *serverState) bool { return other == state })
+		server.HostStopRisk = findStopRisk(writable, report.hostRiskCounts[state.Host], func(other *serverState) bool { return other.Host == state.Host })
 	}
 	return servers, *summary
 }

@@ -10,15 +10,17 @@ import (
 
 type volumeSet map[clustermap.VolumeID]bool
 
-// volumeIndex finds the volumes that may need a repair without reading the others. It follows the maps by their changes. Only the rounds use it.
+// volumeIndex finds the volumes that may need a repair without reading the others. It follows the maps by their changes.
 type volumeIndex struct {
 	current *clustermap.Map
 	// byServer has the volumes that refer to each server.
 	byServer map[string]volumeSet
-	// irregular has the volumes that are unmerged, have two replicas on one host, or have another number of replicas than their class.
+	// irregular has the volumes that are unmerged or lost, have two replicas on one host, or have another number of replicas than their class.
 	irregular volumeSet
 	// sharingZone has the volumes with two replicas in one zone, by the list of their zones.
 	sharingZone map[string]volumeSet
+	// sealedSharingZone counts those of sharingZone that are sealed, by their number of zones.
+	sealedSharingZone [clustermap.MaxReplicaCount]int
 	// sealedBytes has, for each class, the sum of the capacities of all replicas of sealed volumes.
 	sealedBytes map[clustermap.VolumeClass]int64
 	// maxCapacityBytes is the highest capacity of any volume that was indexed.
@@ -62,11 +64,14 @@ func (x *volumeIndex) setIndexed(source *clustermap.Map, volume *clustermap.Volu
 	for _, name := range append(volume.ListServers(), volume.FormerServers...) {
 		setGroupMember(x.byServer, name, volume.ID, isIndexed)
 	}
-	if delete(x.irregular, volume.ID); isIndexed && (volume.IsUnmerged() || countDistinct(hosts) != volume.Class.GetCopyCount() || volume.HasExtraReplica()) {
+	if delete(x.irregular, volume.ID); isIndexed && (volume.IsUnmerged() || volume.Lost || countDistinct(hosts) < len(hosts) || countDistinct(hosts) != volume.Class.GetCopyCount() || volume.HasExtraReplica()) {
 		x.irregular[volume.ID] = true
 	}
 	if slices.Sort(zones); countDistinct(zones) < len(zones) {
 		setGroupMember(x.sharingZone, strings.Join(zones, zoneSeparator), volume.ID, isIndexed)
+		if volume.State == clustermap.VolumeSealed {
+			x.sealedSharingZone[countDistinct(zones)] += 2*countIf(isIndexed) - 1
+		}
 	}
 	if size := volume.CapacityBytes * int64(len(volume.Replicas)); volume.State == clustermap.VolumeSealed && isIndexed {
 		x.sealedBytes[volume.Class] += size
@@ -94,7 +99,25 @@ func setGroupMember(groups map[string]volumeSet, key string, id clustermap.Volum
 
 // listRepairCandidates returns, in the order of their IDs, every volume for which repairPolicy.findMove or repairPolicy.planUnmergedVolume may have a result.
 // Any other volume is merged, spans the hosts and zones that it can, and is on servers that work, stay, and report nothing about it.
-func (x *volumeIndex) listRepairCandidates(view storageView) (candidates []*clustermap.Volume) {
+func (x *volumeIndex) listRepairCandidates(view storageView) []*clustermap.Volume {
+	return x.listVolumes(x.selectRepairCandidates(view))
+}
+
+// listNotableVolumes returns every volume but the sealed ones that need no repair, and whose replicas are all known to be complete.
+func (x *volumeIndex) listNotableVolumes(view storageView) []*clustermap.Volume {
+	selected := x.selectRepairCandidates(view)
+	for volume := range x.current.Volumes.IterateVolumes(clustermap.VolumeOpen, clustermap.VolumeCondemned) {
+		selected[volume.ID] = true
+	}
+	for _, server := range view.servers {
+		if server.status == nil {
+			maps.Copy(selected, x.byServer[server.Name])
+		}
+	}
+	return x.listVolumes(selected)
+}
+
+func (x *volumeIndex) selectRepairCandidates(view storageView) volumeSet {
 	selected, zonesWithSpace := maps.Clone(x.irregular), view.listZonesWithSpace()
 	for key, ids := range x.sharingZone {
 		zones := strings.Split(key, zoneSeparator)
@@ -118,10 +141,14 @@ func (x *volumeIndex) listRepairCandidates(view storageView) (candidates []*clus
 			selected[handover.Volume] = true
 		}
 	}
+	return selected
+}
+
+func (x *volumeIndex) listVolumes(selected volumeSet) (volumes []*clustermap.Volume) {
 	for _, id := range slices.Sorted(maps.Keys(selected)) {
 		if volume := x.current.FindVolume(id); volume != nil {
-			candidates = append(candidates, volume)
+			volumes = append(volumes, volume)
 		}
 	}
-	return candidates
+	return volumes
 }

@@ -85,6 +85,9 @@ func TestRepairCandidatesIncludeEveryVolumeThatNeedsAStep(t *testing.T) {
 				[]any{followed.byServer, followed.irregular, followed.sharingZone, followed.sealedBytes[0]})
 
 			policy := repairPolicy{view: drawView(t, current)}
+			allServers, allSummary := describeStorage(&rebuilt, slices.Collect(current.Volumes.IterateVolumes()), policy)
+			servers, summary := describeStorage(&followed, followed.listNotableVolumes(policy.view), policy)
+			require.Equal(t, []any{allServers, allSummary}, []any{servers, summary})
 			candidates, handovers := followed.listRepairCandidates(policy.view), policy.view.listHandovers(current)
 			for volume := range current.Volumes.IterateVolumes() {
 				if !slices.Contains(candidates, volume) {

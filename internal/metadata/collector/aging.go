@@ -38,25 +38,22 @@ func limitSeals(current *clustermap.Map, ids []clustermap.VolumeID) []clustermap
 
 // deferExpiring removes the candidates that a cutoff will free next. Refreshes empty them in
 // part, so a full cache would otherwise scan its index and copy objects just before it evicts them.
-func deferExpiring(candidates []candidate, current *clustermap.Map, counts *volumeCounts) []candidate {
+func deferExpiring(candidates []candidate, tracker *volumeTracker) []candidate {
 	var openCounts [clustermap.ClassCount]int
-	var sealed [clustermap.ClassCount][]clustermap.VolumeID // Oldest first.
-	for volume := range current.Volumes.IterateVolumes() {
-		switch {
-		case volume.Class.GetLifetimeClass() < clustermap.ClassExpiring || volume.Class >= clustermap.ClassCount:
-		case volume.State == clustermap.VolumeOpen:
+	for volume := range tracker.current.Volumes.IterateVolumes(clustermap.VolumeOpen) {
+		if volume.Class < clustermap.ClassCount {
 			openCounts[volume.Class]++
-		case volume.State == clustermap.VolumeSealed && counts.volumes[volume.ID].Lifetime > 0:
-			sealed[volume.Class] = append(sealed[volume.Class], volume.ID)
 		}
 	}
-	isDeferred, isUsed := map[clustermap.VolumeID]bool{}, current.ListUsedClasses()
-	for class, ids := range sealed {
-		for _, id := range ids[:min(len(ids), openCounts[class]+len(ids)/expiringDivisor)] {
-			isDeferred[id] = isUsed[class]
+	isUsed := tracker.current.ListUsedClasses()
+	return slices.DeleteFunc(candidates, func(listed candidate) bool {
+		class := listed.volume.Class
+		if class >= clustermap.ClassCount || !isUsed[class] {
+			return false
 		}
-	}
-	return slices.DeleteFunc(candidates, func(listed candidate) bool { return isDeferred[listed.volume.ID] })
+		index, isExpiring := slices.BinarySearch(tracker.expiring[class], listed.volume.ID)
+		return isExpiring && index < openCounts[class]+len(tracker.expiring[class])/expiringDivisor
+	})
 }
 
 // deferScan removes the candidates whose scan of the index would free too little for the entries that it reads.

@@ -24,7 +24,7 @@ func countCondemned(servers []string, liveBytes int64, hostBytes [2]int64) int {
 		relocatableBytes: relocatableBytes, exclusiveBytes: min(relocatableBytes, 400), isUnusable: map[string]bool{"dead": true},
 		serverHosts: map[string]string{"a": "a", "b": "b"}, hostBytes: map[string]int64{"a": hostBytes[0], "b": hostBytes[1]},
 	}
-	return len(buildPlan(current, counts, activity, space, &Options{RelocationBacklogBytes: 1 << 20}).condemned)
+	return len(buildFirstPlan(current, counts, activity, space, &Options{RelocationBacklogBytes: 1 << 20}).condemned)
 }
 
 func TestDegradedVolumesLeaveSpaceForRelocation(t *testing.T) {
@@ -46,7 +46,7 @@ func TestSmallVolumesAreMergedOnlyIfTheScanIsShort(t *testing.T) {
 			current.Volumes = current.Volumes.PutVolume(clustermap.Volume{ID: id, State: clustermap.VolumeSealed, CapacityBytes: 1000})
 			counts.volumes[id], activity[id] = volumeUsage{LiveBytes: 100, ScanEntryCount: entryCount}, volumeActivity{storedBytes: 100, isMeasured: true}
 		}
-		planned := buildPlan(current, counts, activity, storageSpace{relocatableBytes: 1 << 20}, &Options{RelocationBacklogBytes: 1 << 20})
+		planned := buildFirstPlan(current, counts, activity, storageSpace{relocatableBytes: 1 << 20}, &Options{RelocationBacklogBytes: 1 << 20})
 		require.Len(t, planned.condemned, expectedCount)
 	}
 }

@@ -25,12 +25,12 @@ type conversionPlan struct {
 }
 
 // planConversion relocates at most about limitBytes.
-func planConversion(current *clustermap.Map, counts *volumeCounts, limitBytes int64) conversionPlan {
+func planConversion(current *clustermap.Map, volumes []*clustermap.Volume, counts *volumeCounts, limitBytes int64) conversionPlan {
 	result := conversionPlan{confirmedVersion: counts.mapVersion, isBlocked: map[clustermap.VolumeID]bool{}}
 	if counts.mapVersion < current.GetCopiesChangedAt() {
 		return result
 	}
-	for volume := range current.Volumes.IterateVolumes() {
+	for _, volume := range volumes {
 		counted, hasThreeCopies := counts.volumes[volume.ID], volume.Class.GetCopyCount() == clustermap.MaxReplicaCount
 		switch isMajority := 2*counted.MisplacedBytes > counted.LiveBytes; {
 		case volume.State == clustermap.VolumeCondemned || counts.mapVersion < volume.ChangedAt:

@@ -7,62 +7,169 @@ import (
 	"tenure/internal/cluster/clustermap"
 )
 
-// volumeCounts is the sum of usage reports that together cover every shard. No removal of a volume depends on it: see confirmationTable.
+// volumeCounts is the sum of usage reports. No removal of a volume depends on it: see confirmationTable.
 type volumeCounts struct {
+	// volumes omits those whose counts are all zero.
 	volumes map[clustermap.VolumeID]volumeUsage
 	// countedAt is the lowest of any report.
 	countedAt clustermap.ClusterTime
 	// mapVersion is the lowest of any reported shard.
 	mapVersion clustermap.Version
-	// isExact is clear if a shard that has moved is counted in the reports of two owners.
-	isExact bool
+	// isComplete is set if the reports cover every shard. isExact is clear if a shard that has moved is counted in the reports of two owners.
+	isComplete, isExact bool
 }
 
-// latestReports holds, for each shard, the most recent report that includes it. A report
-// outlasts the handoffs of its shards, so the counts do not need a moment without any.
-type latestReports []*usageReport
+type volumeSet map[clustermap.VolumeID]bool
 
-// recordReport returns false if report holds changes to one that l lacks. Otherwise it keeps report with all its volumes.
-func (l *latestReports) recordReport(report *usageReport) bool {
-	if report.BaseID != 0 {
-		index := slices.IndexFunc(*l, func(base *usageReport) bool { return base != nil && base.ID == report.BaseID })
-		if index < 0 {
-			return false
-		}
-		report = &usageReport{ID: report.ID, Shards: report.Shards, CountedAt: report.CountedAt, Volumes: report.applyChanges((*l)[index].Volumes)}
-	}
+// usageTable sums, for each shard, the most recent report that includes it. A report outlasts the
+// handoffs of its shards, so the counts do not need a moment without any. A report costs only what it changes.
+type usageTable struct {
+	byShard []*ownerCounts
+	totals  map[clustermap.VolumeID]usageTotal
+	// changed has the volumes whose totals takeChanges has yet to pass on.
+	changed volumeSet
+}
+
+// ownerCounts is the latest of one owner's chain of reports.
+type ownerCounts struct {
+	// report has no volumes.
+	report usageReport
+	// volumes is sorted by ID. A removed volume stays as zeros, until those are half of the list.
+	volumes      []volumeUsage
+	removedCount int
+	// shardCount counts the elements of usageTable.byShard that point here. The totals include volumes while it is positive.
+	shardCount int
+}
+
+// usageTotal has sums, from which a report can be subtracted again.
+type usageTotal struct {
+	liveBytes, scanEntryCount, misplacedBytes int64
+	// Hashing gives all owners the same groups, so the mean of their lifetimes stands for the longest.
+	lifetimeSum, lifetimeCount int64
+	threeCopiesCount           int64
+}
+
+func newUsageTable() *usageTable {
+	return &usageTable{totals: map[clustermap.VolumeID]usageTotal{}, changed: volumeSet{}}
+}
+
+// recordReport returns false if report holds changes to one that t lacks.
+func (t *usageTable) recordReport(report *usageReport) bool {
+	var replaced []clustermap.ShardID
 	for _, shard := range report.Shards {
-		*l = append(*l, make(latestReports, max(0, int(shard.ID)+1-len(*l)))...)
-		if previous := (*l)[shard.ID]; previous == nil || previous.CountedAt <= report.CountedAt {
-			(*l)[shard.ID] = report
+		t.byShard = append(t.byShard, make([]*ownerCounts, max(0, int(shard.ID)+1-len(t.byShard)))...)
+		if previous := t.byShard[shard.ID]; previous == nil || previous.report.CountedAt <= report.CountedAt {
+			replaced = append(replaced, shard.ID)
 		}
+	}
+	counts := t.findBase(report, replaced)
+	if counts == nil || len(replaced) == 0 {
+		return counts != nil
+	}
+	counts.report = usageReport{ID: report.ID, Shards: report.Shards, CountedAt: report.CountedAt}
+	for _, id := range replaced {
+		previous := t.byShard[id]
+		t.byShard[id] = counts
+		t.addReference(counts, 1)
+		if previous != nil {
+			t.addReference(previous, -1)
+		}
+	}
+	for _, id := range report.RemovedVolumes {
+		t.replaceUsage(counts, volumeUsage{ID: id})
+	}
+	for _, volume := range report.Volumes {
+		t.replaceUsage(counts, volume)
+	}
+	if counts.removedCount += len(report.RemovedVolumes); counts.removedCount > len(counts.volumes)/2 {
+		counts.volumes, counts.removedCount = slices.DeleteFunc(counts.volumes, func(volume volumeUsage) bool { return volume == volumeUsage{ID: volume.ID} }), 0
 	}
 	return true
 }
 
-// sumCounts returns nil unless each of shardCount shards has been reported.
-func (l latestReports) sumCounts(shardCount int) *volumeCounts {
-	if len(l) != shardCount || slices.Contains(l, nil) {
+// findBase returns nil, or the counts to which report applies. They are a copy if a shard outside replaced still needs them.
+func (t *usageTable) findBase(report *usageReport, replaced []clustermap.ShardID) *ownerCounts {
+	if report.BaseID == 0 {
+		return &ownerCounts{volumes: make([]volumeUsage, 0, len(report.Volumes))}
+	}
+	index := slices.IndexFunc(t.byShard, func(base *ownerCounts) bool { return base != nil && base.report.ID == report.BaseID })
+	if index < 0 {
 		return nil
 	}
-	sum, isAdded, countedShardCount := &volumeCounts{countedAt: clustermap.EndOfTime, mapVersion: math.MaxUint64}, map[*usageReport]bool{}, 0
-	var volumes []volumeUsage
-	for _, report := range l {
-		if isAdded[report] {
+	base, replacedCount := t.byShard[index], 0
+	for _, id := range replaced {
+		if t.byShard[id] == base {
+			replacedCount++
+		}
+	}
+	if replacedCount < base.shardCount {
+		return &ownerCounts{volumes: slices.Clone(base.volumes)}
+	}
+	return base
+}
+
+// addReference changes the number of shards of counts by sign, which is 1 or -1.
+func (t *usageTable) addReference(counts *ownerCounts, sign int) {
+	if counts.shardCount += sign; counts.shardCount == max(sign, 0) {
+		for _, volume := range counts.volumes {
+			t.addUsage(volume, int64(sign))
+		}
+	}
+}
+
+func (t *usageTable) replaceUsage(counts *ownerCounts, volume volumeUsage) {
+	if index, isFound := searchUsage(counts.volumes, volume.ID); isFound {
+		t.addUsage(counts.volumes[index], -1)
+		counts.volumes[index] = volume
+	} else {
+		counts.volumes = slices.Insert(counts.volumes, index, volume)
+	}
+	t.addUsage(volume, 1)
+}
+
+func (t *usageTable) addUsage(volume volumeUsage, sign int64) {
+	total := t.totals[volume.ID]
+	total.liveBytes, total.misplacedBytes = total.liveBytes+sign*volume.LiveBytes, total.misplacedBytes+sign*volume.MisplacedBytes
+	if total.scanEntryCount += sign * volume.ScanEntryCount; volume.Lifetime > 0 {
+		total.lifetimeSum, total.lifetimeCount = total.lifetimeSum+sign*int64(volume.Lifetime), total.lifetimeCount+sign
+	}
+	if volume.NeedsThreeCopies {
+		total.threeCopiesCount += sign
+	}
+	if t.changed[volume.ID] = true; total == (usageTotal{}) {
+		delete(t.totals, volume.ID)
+	} else {
+		t.totals[volume.ID] = total
+	}
+}
+
+// takeChanges brings counts, which has received all earlier changes, up to date, and returns the volumes that it has changed.
+func (t *usageTable) takeChanges(counts *volumeCounts, shardCount int) (changed volumeSet) {
+	changed, t.changed = t.changed, volumeSet{}
+	for id := range changed {
+		if total, isCounted := t.totals[id]; isCounted {
+			lifetime := clustermap.ClusterTime(total.lifetimeSum / max(total.lifetimeCount, 1))
+			counts.volumes[id] = volumeUsage{id, total.liveBytes, total.scanEntryCount, lifetime, total.misplacedBytes, total.threeCopiesCount > 0}
+		} else {
+			delete(counts.volumes, id)
+		}
+	}
+	counts.countedAt, counts.mapVersion, counts.isExact = clustermap.EndOfTime, math.MaxUint64, false
+	if counts.isComplete = len(t.byShard) == shardCount && !slices.Contains(t.byShard, nil); !counts.isComplete {
+		return changed
+	}
+	isAdded, countedShardCount := map[*ownerCounts]bool{}, 0
+	for _, owner := range t.byShard {
+		if isAdded[owner] {
 			continue
 		}
-		isAdded[report], sum.countedAt, countedShardCount = true, min(sum.countedAt, report.CountedAt), countedShardCount+len(report.Shards)
-		volumes = addUsages(volumes, report.Volumes)
-		for _, shard := range report.Shards {
-			sum.mapVersion = min(sum.mapVersion, shard.MapVersion)
+		isAdded[owner], counts.countedAt, countedShardCount = true, min(counts.countedAt, owner.report.CountedAt), countedShardCount+len(owner.report.Shards)
+		for _, shard := range owner.report.Shards {
+			counts.mapVersion = min(counts.mapVersion, shard.MapVersion)
 		}
 	}
-	sum.volumes = make(map[clustermap.VolumeID]volumeUsage, len(volumes))
-	for _, volume := range volumes {
-		sum.volumes[volume.ID] = volume
-	}
-	sum.isExact = countedShardCount == shardCount
-	return sum
+	counts.isExact = countedShardCount == shardCount
+	return changed
 }
 
 func hasCurrentEpoch(current *clustermap.Map, shard reportedShard) bool {

@@ -45,20 +45,6 @@ func (s storageSpace) isShort(current *clustermap.Map) bool {
 	return current.StorageFull || s.freeBytes < s.usedBytes/shortageDivisor
 }
 
-// volumeActivity is what the planner has observed of one volume.
-type volumeActivity struct {
-	// storedBytes is the size of the larger replica.
-	storedBytes int64
-	// isMeasured is set once a replica has reported its size.
-	isMeasured bool
-	// firstActive is when the volume was allocated, or last seen empty.
-	firstActive clustermap.ClusterTime
-	// lastActive is when the volume entered the state in which it was first seen, last grew, or was last in an upload report.
-	lastActive clustermap.ClusterTime
-	// peakLiveBytes is the highest count of live bytes that this planner has seen.
-	peakLiveBytes int64
-}
-
 // plan is the change that one round of the planner makes to the map.
 type plan struct {
 	sealed, condemned []clustermap.VolumeID
@@ -76,6 +62,10 @@ func (c candidate) getLiveRatio() float64 {
 	return float64(c.liveBytes) / float64(max(c.storedBytes, 1))
 }
 
+func (c candidate) isSmall() bool {
+	return c.volume.State == clustermap.VolumeSealed && c.storedBytes < c.volume.CapacityBytes/smallVolumeDivisor
+}
+
 // hasEnoughGarbage reports whether collecting the volume is worth its relocation.
 func (c candidate) hasEnoughGarbage(peakLiveBytes int64, isSpaceShort bool, options *Options) bool {
 	if isSpaceShort && c.storedBytes > 0 && (c.getLiveRatio()*100 < shortageLivePercent && c.volume.State == clustermap.VolumeSealed || c.liveBytes*100 < peakLiveBytes*shortagePeakPercent) {
@@ -90,24 +80,22 @@ func (c candidate) hasEnoughGarbage(peakLiveBytes int64, isSpaceShort bool, opti
 
 // buildPlan selects the volumes to collect, lowest share of live bytes first. The
 // limited backlog lets the others lose more data while relocation is the bottleneck.
-func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clustermap.VolumeID]volumeActivity, space storageSpace, options *Options) plan {
-	var result plan
+func buildPlan(tracker *volumeTracker, space storageSpace) plan {
+	current, counts, activity, options := tracker.current, &tracker.counts, tracker.activity, tracker.options
+	tracker.indexChanges(space.isShort(current))
+	result, watched := plan{storedBytes: tracker.storedBytes, liveBytes: tracker.liveBytes}, tracker.listWatched()
 	var candidates, small []candidate
-	var backlogBytes, repairBytes int64
+	var backlogBytes int64
 	budget := degradedBudget{space: space, isSpaceShort: space.isShort(current), hostBytes: space.hostBytes}
 	var conversionLimit int64
 	if !space.isShort(current) {
 		conversionLimit = space.freeBytes / conversionSpaceDivisor
 	}
-	result.conversion = planConversion(current, counts, conversionLimit)
+	result.conversion = planConversion(current, watched, counts, conversionLimit)
 	var blocked []candidate
-	for volume := range current.Volumes.IterateVolumes() {
+	for _, volume := range watched {
 		observed := activity[volume.ID]
-		usage := candidate{volume, observed.storedBytes, counts.volumes[volume.ID].LiveBytes}
-		result.storedBytes, result.liveBytes = result.storedBytes+usage.storedBytes, result.liveBytes+usage.liveBytes
-		if len(space.listFreedHosts(volume)) < len(volume.Replicas) {
-			repairBytes += usage.storedBytes
-		}
+		usage := observed.indexed
 		switch {
 		case volume.State == clustermap.VolumeCondemned:
 			if !volume.Lost { // Its live bytes may wait for an operator, and must not keep other volumes from being collected.
@@ -121,12 +109,12 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 			blocked = append(blocked, usage)
 		case usage.hasEnoughGarbage(observed.peakLiveBytes, space.isShort(current), options):
 			candidates = append(candidates, usage)
-		case volume.State == clustermap.VolumeSealed && usage.storedBytes < volume.CapacityBytes/smallVolumeDivisor:
+		case usage.isSmall():
 			small = append(small, usage)
 		}
 	}
 	if !space.isShort(current) {
-		candidates = deferScan(deferExpiring(candidates, current, counts), counts, options)
+		candidates = deferScan(deferExpiring(candidates, tracker), counts, options)
 	}
 	if len(small) > max(minSmallVolumeCount, current.Volumes.CountVolumes()/smallVolumeShareDivisor) && isMergeWorthItsScan(small, counts) {
 		candidates = append(candidates, small...)
@@ -136,11 +124,11 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 	backlogLimit := max(options.RelocationBacklogBytes*int64(len(current.Members)), result.storedBytes/minBacklogDivisor)
 	// A volume is freed only after its last piece has moved, so the backlog must fit, or no space would ever be freed again.
 	// The margin is for failed appends, and is smaller for a single volume. A pending repair may take its space first.
-	spaceLimit, singleVolumeLimit := max(space.relocatableBytes-repairBytes, space.exclusiveBytes)/2, space.relocatableBytes/4*3
+	spaceLimit, singleVolumeLimit := max(space.relocatableBytes-tracker.sumRepairBytes(space), space.exclusiveBytes)/2, space.relocatableBytes/4*3
 	for _, selected := range candidates {
 		switch {
 		case selected.volume.State == clustermap.VolumeOpen:
-			// One at a time, so that writes have other open volumes until the controller replaces it.
+			// One at a time, so that writes have other open volumes until the planner replaces it.
 			if len(result.sealed) == 0 {
 				result.sealed = append(result.sealed, selected.volume.ID)
 			}

@@ -185,7 +185,7 @@ func TestOldestVolumesOfACacheAreLeftToEviction(t *testing.T) {
 	clustermaptest.SetVolumeState(current, 11, clustermap.VolumeOpen)
 	current.Members = make([]clustermap.Member, 1)
 	listCondemned := func() []clustermap.VolumeID {
-		return buildPlan(current, counts, activity, storageSpace{relocatableBytes: 1 << 20}, new(GetDefaultOptions())).condemned
+		return buildFirstPlan(current, counts, activity, storageSpace{relocatableBytes: 1 << 20}, new(GetDefaultOptions())).condemned
 	}
 	require.Equal(t, []clustermap.VolumeID{1, 4, 5, 6, 7, 8, 9, 10}, listCondemned())
 	current.StorageFull = true

@@ -53,7 +53,7 @@ func (r *usageReport) setChanges(base, volumes []volumeUsage) {
 	}
 }
 
-// applyChanges returns base with the changes that r holds. It leaves base as it is, since a round of the planner may be reading it.
+// applyChanges returns base with the changes that r holds. It leaves base as it is.
 func (r *usageReport) applyChanges(base []volumeUsage) []volumeUsage {
 	if len(r.Volumes)+len(r.RemovedVolumes) == 0 {
 		return base

@@ -11,7 +11,7 @@ import (
 
 func TestPlannerFollowsTheChangesOfAnOwner(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var reports latestReports
+		reports, sum := newUsageTable(), volumeCounts{volumes: map[clustermap.VolumeID]volumeUsage{}}
 		var base []volumeUsage
 		for id := range uint64(6) {
 			var volumes []volumeUsage
@@ -26,7 +26,8 @@ func TestPlannerFollowsTheChangesOfAnOwner(t *testing.T) {
 			base = report.applyChanges(base)
 			require.True(t, reports.recordReport(report))
 			require.Equal(t, id == 0, reports.recordReport(report), "a duplicate of changes applies once")
-			counts := reports.sumCounts(1).volumes
+			reports.takeChanges(&sum, 1)
+			counts := sum.volumes
 			require.Len(t, counts, len(volumes))
 			for _, volume := range volumes {
 				require.Equal(t, volume.LiveBytes, counts[volume.ID].LiveBytes)

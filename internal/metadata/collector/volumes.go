@@ -22,23 +22,24 @@ type volumePlanner struct {
 	confirmations confirmationTable
 	wakeRemoval   sched.Signal
 	isSpaceShort  atomic.Bool
-	// Only runRound's goroutine uses these. activity is nil until the first round of a term, which was at startedAt.
-	activity  map[clustermap.VolumeID]volumeActivity
-	startedAt clustermap.ClusterTime
+	// Only runRound's goroutine uses these. tracker is nil until the first round as the planner.
+	tracker *volumeTracker
+	// sizedVersions has, for each storage server, the map versions of its last two statuses in which every replica was complete.
+	sizedVersions map[string][2]clustermap.Version
 
 	mutex   sync.Mutex
-	reports latestReports
+	reports *usageTable
 	// uploadVolumes has the volumes in the upload reports since the previous round.
-	uploadVolumes map[clustermap.VolumeID]bool
+	uploadVolumes volumeSet
 	// mixed is that of the latest conversionPlan.
 	mixed []clustermap.VolumeID
-	// plannedAt is the time of the counts of the latest plan, under this controller or an earlier one.
+	// plannedAt is the time of the counts of the latest plan, under this planner or an earlier one.
 	plannedAt clustermap.ClusterTime
 }
 
 // startVolumePlanner registers the planner's methods, and runs its rounds.
 func startVolumePlanner(shared *environment) {
-	p := &volumePlanner{environment: shared, uploadVolumes: map[clustermap.VolumeID]bool{}}
+	p := &volumePlanner{environment: shared, reports: newUsageTable(), uploadVolumes: volumeSet{}}
 	p.confirmations.isConfirmed = map[clustermap.VolumeID][]bool{}
 	p.wakeRemoval = sched.RunPeriodically(p.ctx, p.Endpoint.Runtime, p.options.Interval, p.removeVolumes)
 	reportUsage.Handle(p.Endpoint, p.handleUsageReport)
@@ -66,20 +67,21 @@ func (p *volumePlanner) handleUploadReport(report *uploadReport) (*rpc.Empty, er
 	return &rpc.Empty{}, nil
 }
 
-// takeReports returns the latest reports of the shards, and the volumes in the upload reports since its previous call.
-func (p *volumePlanner) takeReports() (reports latestReports, uploadVolumes map[clustermap.VolumeID]bool) {
+// takeReports passes the tracker the latest counts, and returns the volumes in the upload reports since its previous call.
+func (p *volumePlanner) takeReports() (uploadVolumes volumeSet) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	uploadVolumes, p.uploadVolumes = p.uploadVolumes, map[clustermap.VolumeID]bool{}
-	return slices.Clone(p.reports), uploadVolumes
+	p.tracker.takeCounts(p.reports, len(p.tracker.current.Shards))
+	uploadVolumes, p.uploadVolumes = p.uploadVolumes, volumeSet{}
+	return uploadVolumes
 }
 
 // endTerm discards what is stale by the server's next term.
 func (p *volumePlanner) endTerm() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.activity != nil {
-		p.activity, p.reports, p.mixed = nil, nil, nil
+	if p.tracker != nil {
+		p.tracker, p.reports, p.mixed = nil, newUsageTable(), nil
 	}
 	p.counters.removalLag.Store(0)
 	p.counters.storedBytes.Store(0)
@@ -92,41 +94,37 @@ func (p *volumePlanner) runRound() {
 		p.endTerm()
 		return
 	}
-	sizes, space := p.fetchVolumeSizes(current)
-	current = p.Watcher.GetMap()
-	p.isSpaceShort.Store(space.isShort(current))
-	reports, uploadVolumes := p.takeReports()
-	isFirstRound := p.activity == nil
+	isFirstRound := p.tracker == nil
 	if isFirstRound {
-		p.startedAt = current.ClusterTime
+		p.sizedVersions = map[string][2]clustermap.Version{}
 	}
-	p.updateActivity(current, sizes, uploadVolumes)
-	// The first round of a term may precede the reports of unfinished uploads.
-	counts := reports.sumCounts(len(current.Shards))
-	isPlanned := counts != nil && !isFirstRound && p.publishPlan(current, counts, space)
+	sizes, space := p.fetchVolumeSizes(current)
+	if current = p.Watcher.GetMap(); isFirstRound {
+		p.tracker = newVolumeTracker(&p.options, current.ClusterTime)
+	}
+	p.isSpaceShort.Store(space.isShort(current))
+	p.tracker.followMap(current)
+	p.tracker.recordWrites(sizes, p.takeReports())
+	// The first round may precede the reports of unfinished uploads.
+	counts := &p.tracker.counts
+	isPlanned := counts.isComplete && !isFirstRound && p.publishPlan(space)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if isPlanned {
 		p.plannedAt = max(p.plannedAt, counts.countedAt)
 	} else if p.plannedAt == 0 && !isFirstRound {
-		p.plannedAt = p.startedAt
+		p.plannedAt = p.tracker.startedAt
 	}
-	p.counters.removalLag.Store(int64(p.options.measureLag(current, p.plannedAt, p.startedAt)))
+	p.counters.removalLag.Store(int64(p.options.measureLag(current, p.plannedAt, p.tracker.startedAt)))
 }
 
 // publishPlan seals and condemns volumes, and returns false if that failed.
-func (p *volumePlanner) publishPlan(current *clustermap.Map, counts *volumeCounts, space storageSpace) bool {
-	if counts.isExact {
-		for id, observed := range p.activity {
-			observed.peakLiveBytes = max(observed.peakLiveBytes, counts.volumes[id].LiveBytes)
-			p.activity[id] = observed
-		}
-	}
-	next := buildPlan(current, counts, p.activity, space, &p.options)
+func (p *volumePlanner) publishPlan(space storageSpace) bool {
+	next := buildPlan(p.tracker, space)
 	p.mutex.Lock()
 	p.mixed = next.conversion.mixed
 	p.mutex.Unlock()
-	if counts.isExact {
+	if p.tracker.counts.isExact {
 		p.counters.liveBytes.Store(next.liveBytes)
 	}
 	if p.counters.storedBytes.Store(next.storedBytes); len(next.sealed)+len(next.condemned) == 0 && !next.conversion.changesMap() {
@@ -142,13 +140,13 @@ func (p *volumePlanner) publishPlan(current *clustermap.Map, counts *volumeCount
 	return true
 }
 
-// fetchVolumeSizes returns the size of the larger replica of each volume that a reachable storage server lists,
-// and the space on those servers.
+// fetchVolumeSizes returns the size of the larger replica of each volume that may have grown since the previous round, and the space
+// on the servers that answer. A replica may grow just after its seal, and one that is being loaded does not know its size.
 func (p *volumePlanner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clustermap.VolumeID]int64, space storageSpace) {
 	statuses := make([]*storagerpc.Status, len(current.StorageServers))
-	request := &storagerpc.StatusRequest{MapVersion: current.Version, AllVolumes: true}
 	endpoint := p.Endpoint.WithRelays(clustermap.ListRelays(p.Watcher))
 	err := sched.RunParallel(p.Endpoint.Runtime, len(statuses), statusConcurrency, func(index int) (err error) {
+		request := &storagerpc.StatusRequest{MapVersion: current.Version, AllVolumes: true, ChangedSince: p.sizedVersions[current.StorageServers[index].Name][0]}
 		statuses[index], err = storagerpc.GetStatus.WithLane(rpc.LaneBackground).
 			Call(endpoint, current.StorageServers[index].GetPeer(), p.options.CallTimeout, request)
 		return err
@@ -156,7 +154,7 @@ func (p *volumePlanner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clu
 	if err != nil {
 		p.Logger.Debug("reading volume sizes failed", "error", err)
 	}
-	sizes = make(map[clustermap.VolumeID]int64, current.Volumes.CountVolumes())
+	sizes = map[clustermap.VolumeID]int64{}
 	hostBytes, exclusiveBytes := map[string]int64{}, map[string]int64{}
 	space.hostBytes, space.serverHosts, space.isUnusable = hostBytes, map[string]string{}, map[string]bool{}
 	for index, status := range statuses {
@@ -164,6 +162,9 @@ func (p *volumePlanner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clu
 		space.isUnusable[server.Name] = status == nil || status.DiskError != "" || server.Lost || current.IsDrainFinished(server)
 		if status == nil {
 			continue
+		}
+		if !slices.ContainsFunc(status.Volumes, func(replica storagerpc.VolumeStatus) bool { return !replica.CaughtUp && !replica.Unlisted }) {
+			p.sizedVersions[server.Name] = [2]clustermap.Version{p.sizedVersions[server.Name][1], status.MapVersion}
 		}
 		space.usedBytes += status.UsedBytes
 		// Only the space of a server that can get a volume counts.
@@ -199,29 +200,4 @@ func computeRelocatableBytes(hostBytes []int64) int64 {
 		usableBytes += availableBytes
 	}
 	return usableBytes / 2
-}
-
-// updateActivity dates each volume's last write. It takes that from the map for a volume that it has not seen
-// before, so a new controller continues its predecessor's grace periods.
-func (p *volumePlanner) updateActivity(current *clustermap.Map, sizes map[clustermap.VolumeID]int64, uploadVolumes map[clustermap.VolumeID]bool) {
-	updated := make(map[clustermap.VolumeID]volumeActivity, current.Volumes.CountVolumes())
-	for volume := range current.Volumes.IterateVolumes() {
-		observed, isKnown := p.activity[volume.ID]
-		if !isKnown {
-			observed.firstActive, observed.lastActive = volume.StateSince, volume.StateSince
-		}
-		storedBytes, isListed := sizes[volume.ID]
-		if isListed && storedBytes == 0 {
-			observed.firstActive = current.ClusterTime
-		}
-		hasGrown := storedBytes > observed.storedBytes && (observed.isMeasured || volume.State == clustermap.VolumeOpen && volume.StateSince >= p.startedAt)
-		if hasGrown && volume.State == clustermap.VolumeOpen || uploadVolumes[volume.ID] {
-			observed.lastActive = current.ClusterTime
-		} else if hasGrown { // It grew before its seal.
-			observed.lastActive = max(observed.lastActive, volume.StateSince)
-		}
-		observed.storedBytes, observed.isMeasured = max(observed.storedBytes, storedBytes), observed.isMeasured || isListed
-		updated[volume.ID] = observed
-	}
-	p.activity = updated
 }

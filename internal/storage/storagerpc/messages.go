@@ -142,8 +142,9 @@ type ReadLeaseRequest struct {
 type StatusRequest struct {
 	// MapVersion makes a server with an older map refresh it in the background.
 	MapVersion clustermap.Version
-	// AllVolumes includes the volumes that are sealed in the map, caught up and undamaged.
-	AllVolumes bool
+	// AllVolumes includes the volumes that are sealed in the map, caught up and undamaged, if their ChangedAt is at least ChangedSince.
+	AllVolumes   bool
+	ChangedSince clustermap.Version
 }
 
 // Status is the state of one storage server.

@@ -1386,13 +1386,16 @@ func (z *Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z StatusRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "MapVersion"
-	o = append(o, 0x82, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x83, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.MapVersion))
 	// string "AllVolumes"
 	o = append(o, 0xaa, 0x41, 0x6c, 0x6c, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 	o = msgp.AppendBool(o, z.AllVolumes)
+	// string "ChangedSince"
+	o = append(o, 0xac, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x53, 0x69, 0x6e, 0x63, 0x65)
+	o = msgp.AppendUint64(o, uint64(z.ChangedSince))
 	return
 }
 
@@ -1430,6 +1433,16 @@ func (z *StatusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AllVolumes")
 				return
 			}
+		case "ChangedSince":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ChangedSince")
+					return
+				}
+				z.ChangedSince = clustermap.Version(zb0003)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1444,7 +1457,7 @@ func (z *StatusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z StatusRequest) Msgsize() (s int) {
-	s = 1 + 11 + msgp.Uint64Size + 11 + msgp.BoolSize
+	s = 1 + 11 + msgp.Uint64Size + 11 + msgp.BoolSize + 13 + msgp.Uint64Size
 	return
 }
 
