@@ -64,7 +64,7 @@ type taskRunner struct {
 
 // startTask requires r.table.mutex.
 func (r *taskRunner) startTask(v *volume, started task) {
-	wasIncomplete := !v.isCaughtUp() || v.isDamaged()
+	wasIncomplete := v.listed && (!v.isCaughtUp() || v.isDamaged())
 	v.taskRunning = true
 	r.taskCounts[started.pool]++
 	r.runtime.Go(func() {
