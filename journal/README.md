@@ -52,6 +52,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Removing objects as fast as they arrive](retention.md)
 - [Remembering the hits of a cache](cache-hits.md)
 - [Replicas as lists](replica-lists.md)
+- [Three copies for each bucket](three-copies.md)
 - [One attempt runner for appends and reads](attempt-runner.md)
 - [Volume sizes](volume-sizes.md)
 
