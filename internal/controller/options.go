@@ -39,8 +39,6 @@ type Options struct {
 	RequestAgeLimit time.Duration
 	// StampMargin is the age above which a request is refused. Outcomes are kept that much longer (R16).
 	StampMargin time.Duration
-	// BucketCopyCount is the copy count of a new bucket, or 0 for clustermap.MinReplicaCount.
-	BucketCopyCount int
 	// MaintenanceInterval separates the rounds that delete sealed logs and old maps.
 	MaintenanceInterval time.Duration
 

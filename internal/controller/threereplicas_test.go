@@ -21,8 +21,6 @@ func runThreeReplicaCluster(t *testing.T, storageCount int, test func(c *cluster
 			c.waitUntilBalanced(2*time.Second, 1)
 			require.NoError(t, c.getClient().CreateBucket(object.Caller{}, bucketName))
 			c.Sleep(2 * time.Second)
-			c.removeAllVolumes() // No collector runs, so the empty volumes of two replicas would stay.
-			c.Sleep(2 * time.Second)
 			c.writeObjects(60)
 			for _, key := range c.written {
 				require.Len(t, c.getVolume(key).Replicas, 3)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/rpc"
@@ -13,7 +15,11 @@ import (
 	"tenure/internal/storage/storagerpc"
 )
 
-const transferConcurrency = 2
+const (
+	transferConcurrency = 2
+	// deferralDuration exceeds the usual time to read and sync a chunk.
+	deferralDuration = 100 * time.Millisecond
+)
 
 // errUnreadable means that a peer's disk failed a read. Unlike an invalid record, that record may be readable later.
 var errUnreadable = errors.New("the server cannot read some records")
@@ -28,6 +34,8 @@ type transferClient struct {
 	reader           *recordReader
 	writer           *recordWriter
 	transferThrottle *sched.Throttle
+	// urgentCount counts the chunks that wait for the throttle and are not deferrable. deferredUntil, a value of Runtime.Now, covers the transfer of the last.
+	urgentCount, deferredUntil atomic.Int64
 }
 
 // findLackingRecords returns the records of listed that v does not hold intact.
@@ -63,11 +71,27 @@ func (c *transferClient) fetchRecords(v *volume, source rpc.Peer, selected recor
 	return fetched, firstErr
 }
 
+// waitForTurn returns once byteCount more bytes of v are within the rate. A copy that restores no replica gets none of that while other transfers use it.
+func (c *transferClient) waitForTurn(v *volume, byteCount int64) {
+	c.table.mutex.Lock()
+	isDeferrable := !v.listed && !v.isRepairCopy
+	c.table.mutex.Unlock()
+	for isDeferrable && c.ctx.Err() == nil && (c.urgentCount.Load() > 0 || int64(c.runtime.Now()) < c.deferredUntil.Load()) {
+		c.runtime.Sleep(deferralDuration)
+	}
+	if !isDeferrable {
+		c.urgentCount.Add(1)
+		defer c.urgentCount.Add(-1)
+		defer func() { c.deferredUntil.Store(int64(c.runtime.Now() + deferralDuration)) }()
+	}
+	c.transferThrottle.WaitForBytes(byteCount)
+}
+
 func (c *transferClient) fetchChunk(v *volume, source rpc.Peer, chunk record.Range) (record.Set, error) {
 	if err := c.ctx.Err(); err != nil {
 		return nil, err
 	}
-	c.transferThrottle.WaitForBytes(chunk.GetCount() * record.Size)
+	c.waitForTurn(v, chunk.GetCount()*record.Size)
 	request := &storagerpc.ReadRequest{Address: chunk.GetAddress(v.id), RecordCount: chunk.GetCount(), Unverified: true}
 	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(c.endpoint, source, c.options.PeerTimeout, request)
 	if err != nil {

@@ -161,7 +161,7 @@ func TestBucketCommandsValidateAndMergeLimits(t *testing.T) {
 	}))
 	s.startUpload("upload", 1000)
 	s.waitUntil("the part is counted", func() bool { return s.readUsage().UploadBytes == 1000 })
-	require.Regexp(t, `space +0 +0 B +1000 B +1.0 GiB \(0%\) +10m0s +48h0m0s +2.0 GiB \(0%\) +- +- +0\n`, s.runCommand("bucket", "list"))
+	require.Regexp(t, `space +0 +0 B +1000 B +1.0 GiB \(0%\) +10m0s +48h0m0s +2.0 GiB \(0%\) +- +- +0 +2\n`, s.runCommand("bucket", "list"))
 	s.runCommand("bucket", "set", bucketName, "--cache-size", "0")
 	s.waitUntil("the change is shown", func() bool {
 		return s.readUsage() == bucketUsage{Name: bucketName, UploadBytes: 1000, QuotaBytes: 2 << 30}

@@ -156,9 +156,8 @@ func (m *Map) GetVolatileClass(bucket BucketID) VolumeClass {
 	return ClassVolatile.WithCopyCount(m.GetCopyCount(bucket))
 }
 
-// ListUsedClasses reports for each class whether it needs open volumes.
+// ListUsedClasses reports for each class whether some bucket writes to it.
 func (m *Map) ListUsedClasses() (isUsed [ClassCount]bool) {
-	isUsed[ClassStable], isUsed[ClassVolatile] = len(m.Buckets) == 0, len(m.Buckets) == 0
 	for index := range m.Buckets {
 		copyCount := m.Buckets[index].Limits.GetCopyCount()
 		isUsed[ClassStable.WithCopyCount(copyCount)], isUsed[ClassVolatile.WithCopyCount(copyCount)] = true, true

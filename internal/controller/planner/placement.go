@@ -57,7 +57,7 @@ func (s *Planner) planVolumes(current *clustermap.Map, view storageView) (transi
 	sizer := newVolumeSizer(s.options, &s.volumes, writable)
 	isClosing := func(server *serverState) bool { return closing[server.Name] }
 	var open []clustermap.Volume
-	partnerCounts, standbys := getPartnerCounts(current), newStandbyPolicy(policy, current.ClusterTime)
+	partnerCounts, standbys := getPartnerCounts(current, s.options.BucketCopyCount), newStandbyPolicy(policy, current.ClusterTime)
 	for volume := range current.Volumes.IterateVolumes(clustermap.VolumeOpen) {
 		switch {
 		case refusing[volume.ID] || partnerCounts[volume.Class] == 0 || view.getReplicas(volume).matchesAny(isClosing) || view.getReplicas(volume).sharesHost():
@@ -111,9 +111,13 @@ func isStorageFull(current *clustermap.Map, policy repairPolicy) bool {
 	return spansTwoHosts(counted) && !spansTwoHosts(withSpace)
 }
 
-// getPartnerCounts returns the number of partners for each class, which is 0 for a class that no bucket uses.
-func getPartnerCounts(current *clustermap.Map) (counts [clustermap.ClassCount]int) {
-	for class, isUsed := range current.ListUsedClasses() {
+// getPartnerCounts returns the number of partners for each class, which is 0 for a class that no bucket uses. The first bucket will have firstCopyCount copies.
+func getPartnerCounts(current *clustermap.Map, firstCopyCount int) (counts [clustermap.ClassCount]int) {
+	usedClasses := current.ListUsedClasses()
+	if copyCount := max(firstCopyCount, clustermap.MinReplicaCount); len(current.Buckets) == 0 {
+		usedClasses[clustermap.ClassStable.WithCopyCount(copyCount)], usedClasses[clustermap.ClassVolatile.WithCopyCount(copyCount)] = true, true
+	}
+	for class, isUsed := range usedClasses {
 		if isUsed && clustermap.VolumeClass(class).GetLifetimeClass() == clustermap.ClassVolatile {
 			counts[class] = volatilePartnerCount
 		} else if isUsed {

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -93,7 +92,7 @@ func (r *repairer) planRound(ctx context.Context, index *volumeIndex, view stora
 			policy.planUnmergedVolumes(current, candidates, r.endpoint.Runtime.Random), removeDrainedServers(current, view))
 		r.resumed.forgetFinished(moves)
 		r.reservedHosts = policy.findReservedHosts(moves)
-		r.startCopies(ctx, current, policy, policy.omitOversizedDrains(moves))
+		r.startCopies(ctx, current, view, policy.omitOversizedDrains(moves))
 		r.startRebalance(ctx, index, view)
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.jobs)) {
@@ -161,41 +160,16 @@ func removeDrainedServers(current *clustermap.Map, view storageView) (transition
 	return transitions
 }
 
-// startCopies starts as many of moves as the per-server limit allows.
-func (r *repairer) startCopies(ctx context.Context, current *clustermap.Map, policy repairPolicy, moves []pendingMove) {
-	sourceCounts, targetCounts := map[string]int{}, map[string]int{}
+// startCopies starts as many of moves as the limits of each server allow.
+func (r *repairer) startCopies(ctx context.Context, current *clustermap.Map, view storageView, moves []pendingMove) {
+	scheduler := copyScheduler{view: view, repairs: newCopyCounts(), all: newCopyCounts(), selectTarget: r.selectTarget}
+	scheduler.startCopy = func(move pendingMove, source, target *serverState) { r.startCopy(ctx, current, move, source, target) }
 	for _, job := range r.jobs {
 		if job.failedAt == 0 && !job.progress.Done {
-			sourceCounts[job.source]++
-			targetCounts[job.target.Name]++
+			scheduler.addCopy(job.reason, job.source, job.target.Name)
 		}
 	}
-	targets := slices.DeleteFunc(slices.Clone(policy.view.usable), func(server *serverState) bool { return server.failedPollCount > 0 })
-	withHeadroom := slices.DeleteFunc(slices.Clone(policy.view.servers), func(server *serverState) bool {
-		return !server.isHealthy() || server.Draining || server.failedPollCount > 0
-	})
-	for _, move := range moves {
-		sources := move.listSources().filterServers(func(server *serverState) bool { return sourceCounts[server.Name] < maxCopiesPerServer })
-		if len(sources) == 0 || r.jobs[move.volume.ID] != nil {
-			continue
-		}
-		source := slices.MinFunc(sources, func(left, right *serverState) int {
-			return cmp.Compare(sourceCounts[left.Name], sourceCounts[right.Name])
-		})
-		// Another zone is preferred among the servers that accept the move, and is waited for while its servers are busy.
-		candidates := listPartners(slices.DeleteFunc(slices.Clone(targets), func(server *serverState) bool { return !move.acceptsTarget(server) }), move.kept)
-		candidates = slices.DeleteFunc(candidates, func(server *serverState) bool { return targetCounts[server.Name] >= maxCopiesPerServer })
-		if len(candidates) == 0 && move.reason.isRepair() && !slices.ContainsFunc(policy.view.usable, move.acceptsTarget) {
-			candidates = slices.DeleteFunc(slices.Clone(withHeadroom), func(server *serverState) bool {
-				return !move.acceptsTarget(server) || server.status.RepairHeadroomBytes < move.volume.CapacityBytes || targetCounts[server.Name] >= maxCopiesPerServer
-			})
-		}
-		if target := r.selectTarget(candidates, move.volume); target != nil {
-			r.startCopy(ctx, current, move, source, target)
-			sourceCounts[source.Name]++
-			targetCounts[target.Name]++
-		}
-	}
+	scheduler.startMoves(slices.DeleteFunc(slices.Clone(moves), func(move pendingMove) bool { return r.jobs[move.volume.ID] != nil }))
 }
 
 // selectTarget returns nil if candidates is empty. It reuses candidates.
@@ -209,7 +183,7 @@ func (r *repairer) selectTarget(candidates []*serverState, volume *clustermap.Vo
 
 // startRebalance starts no copy while one with a more urgent reason runs.
 func (r *repairer) startRebalance(ctx context.Context, index *volumeIndex, view storageView) {
-	current, planner := index.current, newRebalancer(view, maxCopiesPerServer)
+	current, planner := index.current, newRebalancer(view, maxCopiesPerTarget)
 	for _, job := range r.jobs {
 		if job.reason == moveForRebalance {
 			planner.addCopy(&job.volume, job.previous, job.target.Name)
