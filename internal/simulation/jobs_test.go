@@ -1,11 +1,13 @@
 package simulation
 
 import (
-	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
 )
@@ -19,21 +21,22 @@ func TestRoleBindsItsJobsUntilTheyAreRevoked(t *testing.T) {
 	})
 }
 
-// The gateway that gets the requests has not yet read the map of the revocation, and neither would the owners have (R30).
-func TestAcknowledgedChangeOfARoleBindsEveryOwner(t *testing.T) {
+// The paused owner lacks the map of the revocation, and would decide a job's request with the earlier one (R30).
+func TestChangeOfARoleIsNotAcknowledgedWhileAnOwnerIsPaused(t *testing.T) {
 	runAccessScenario(t, func(c *client) {
-		gateways := c.listNodes(roleGateway)
-		for _, revoke := range roleRevocations {
-			round := c.newJobRound()
-			require.True(t, round.ensureRole() && round.assumeRole(jobRef, "1"))
-			round.pinnedGateway = gateways[0]
-			require.NoError(t, round.sendUntilDefinite(round.newStep(round.preparePut(round.getScopedName("before")))))
-			round.pinnedGateway = gateways[1]
-			require.True(t, revoke(round))
-			round.pinnedGateway = gateways[0]
-			for index := range 8 {
-				require.ErrorIs(t, round.sendUntilDefinite(round.newStep(round.preparePut(round.getScopedName(fmt.Sprint(index))))), errDenied)
-			}
+		for index, revoke := range roleRevocations {
+			round, isAcknowledged := c.newJobRound(), false
+			require.True(t, round.ensureRole())
+			c.Sleep(5 * time.Second)
+			current, servers := c.listNodes(roleGateway)[0].gateway.Watcher.GetMap(), c.listNodes(roleMetadata)
+			owner := current.Shards[slices.IndexFunc(current.Shards, func(shard clustermap.Shard) bool { return shard.Owner != current.Controller })].Owner
+			paused := servers[slices.IndexFunc(servers, func(server *node) bool { return server.process.GetName() == current.FindMember(owner).Name })].process
+			paused.Pause()
+			c.Go(func() { isAcknowledged = revoke(round) })
+			c.Sleep(300 * time.Millisecond)
+			require.False(t, isAcknowledged, "revocation %d", index)
+			paused.Resume()
+			require.True(t, c.WaitUntil(time.Minute, func() bool { return isAcknowledged }))
 		}
 	})
 }

@@ -2,7 +2,7 @@ package mutants
 
 func init() {
 	const roleFile, jobFile, sessionFile = "cluster/clustermap/role.go", "cluster/clustermap/job.go", "gateway/api/sessions.go"
-	const roleTest, ownerTest = "TestRoleBindsItsJobsUntilTheyAreRevoked", "TestAcknowledgedChangeOfARoleBindsEveryOwner"
+	const roleTest, ownerTest = "TestRoleBindsItsJobsUntilTheyAreRevoked", "TestChangeOfARoleIsNotAcknowledgedWhileAnOwnerIsPaused"
 	for _, m := range []mutant{
 		newMutant(40, "a role inherits the credentials of its namesake", roleFile, "r.Issuer, r.Nonce)", "r.Issuer, 0)"),
 		newMutant(40, "an update of a role is no revocation", roleFile, "d.recordRevocation(d.FindRole(role.Name) != nil)", ""),
