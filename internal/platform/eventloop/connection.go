@@ -39,11 +39,22 @@ type direction struct {
 	isPolling bool
 	turnBytes int
 	timer     WriteTimer
+	// job is nil for a client.
+	job *job
 }
 
 func (d *direction) wakeWaiter() {
 	if waiter := d.waiter.Load(); waiter != nil {
 		waiter.wake()
+	}
+}
+
+// wakeUser continues the task that waits in the direction, or else runs its job.
+func (d *direction) wakeUser() {
+	if waiter := d.waiter.Load(); waiter != nil {
+		waiter.wake()
+	} else if d.job != nil {
+		d.job.entry.wake()
 	}
 }
 
@@ -65,7 +76,7 @@ type Connection struct {
 	isHungUp                 atomic.Bool
 	inputDelay, backlogDelay atomic.Int64
 	isWatched                bool
-	taskCount                int
+	jobCount                 int
 }
 
 // Adopt closes socket, and returns a Connection to the same peer. The caller must call Start.
@@ -75,7 +86,7 @@ func (l *Loop) Adopt(socket *net.TCPConn) (*Connection, error) {
 	if err != nil {
 		return nil, fmt.Errorf("duplicate the socket of %s: %w", socket.RemoteAddr(), err)
 	}
-	return l.newConnection(descriptor, socket.LocalAddr().(*net.TCPAddr).AddrPort(), socket.RemoteAddr().(*net.TCPAddr).AddrPort()), nil
+	return l.newConnection(descriptor, socket.LocalAddr().(*net.TCPAddr).AddrPort(), socket.RemoteAddr().(*net.TCPAddr).AddrPort()).createJobs(), nil
 }
 
 // duplicateDescriptor returns a descriptor that is unknown to Go's poller, which would wake a thread for each of its events.
@@ -94,37 +105,11 @@ func (l *Loop) newConnection(descriptor int, local, remote netip.AddrPort) *Conn
 	return created
 }
 
-// Start runs reader, and writer unless it is nil, as tasks. After a wait, writer continues only
-// when the loop's other tasks have had their turn. The socket closes when both have returned.
-func (c *Connection) Start(reader, writer func()) {
-	owner := c.loop
-	c.taskCount = 1
-	if writer != nil {
-		c.taskCount++
-		owner.startTask(func() { c.runTask(writer) }, priorityWriter, priorityWriter)
-	}
-	owner.startTask(func() { c.runTask(reader) }, priorityRunning, priorityRunning)
-}
-
-func (c *Connection) runTask(function func()) {
-	// A task that cannot get events still runs, and finds the connection closed.
-	if !c.isWatched && !c.watchEvents() {
-		c.isClosed.Store(true)
-	}
-	function()
-	if c.taskCount--; c.taskCount == 0 {
-		c.closeDescriptor()
-	}
-}
-
 func (c *Connection) closeDescriptor() {
 	c.isClosed.Store(true)
 	c.loop.removeWatcher(c.descriptor)
 	_ = unix.Close(c.descriptor)
 }
-
-// SetUrgent makes the calling task of c run before the loop's other tasks after each wait.
-func (c *Connection) SetUrgent() { c.loop.current.Load().wakePriority.Store(uint32(priorityUrgent)) }
 
 func (c *Connection) watchEvents() (isSuccessful bool) {
 	c.isWatched, c.arrival.watchedAtCount = true, c.loop.completePollCount
@@ -145,7 +130,7 @@ func (c *Connection) handleEvents(events uint32) {
 		if c.handler != nil && (c.task == nil || c.reading.waiter.Load() != nil) {
 			c.queueInput(c.loop.turnStart)
 		} else {
-			c.reading.wakeWaiter()
+			c.reading.wakeUser()
 		}
 	}
 }
@@ -256,7 +241,7 @@ func (c *Connection) Write(data []byte) (written int, err error) {
 
 // WriteSegments writes the concatenation of segments with as few system calls as possible. It modifies their elements.
 func (c *Connection) WriteSegments(segments [][]byte) error {
-	for len(segments) > 0 {
+	for len(segments) > 1 {
 		c.vectors = c.vectors[:0]
 		for size := 0; size < maxBytesPerTurn && len(c.vectors) < min(len(segments), maxSegmentsPerWrite); {
 			segment := segments[len(c.vectors)]
@@ -276,7 +261,12 @@ func (c *Connection) WriteSegments(segments [][]byte) error {
 			segments[0] = segments[0][count:]
 		}
 	}
-	return nil
+	if len(segments) == 0 {
+		return nil
+	}
+	_, err := c.Write(segments[0])
+	segments[0] = nil
+	return err
 }
 
 // CloseWrite ends the output after the bytes that are written already. Only the connection's tasks may call it.
@@ -287,8 +277,8 @@ func (c *Connection) CloseWrite() error {
 // Close makes every read and write fail, so that the connection's tasks return.
 func (c *Connection) Close() error {
 	c.isClosed.Store(true)
-	c.reading.wakeWaiter()
-	c.writing.wakeWaiter()
+	c.reading.wakeUser()
+	c.writing.wakeUser()
 	return nil
 }
 

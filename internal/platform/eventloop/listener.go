@@ -21,11 +21,16 @@ func (p *Pool) Listen(listener *net.TCPListener) (*Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("duplicate the listener on %s: %w", listener.Addr(), err)
 	}
-	return &Listener{p.loops[0].newConnection(descriptor, listener.Addr().(*net.TCPAddr).AddrPort(), netip.AddrPort{})}, nil
+	return &Listener{p.loops[0].newConnection(descriptor, listener.Addr().(*net.TCPAddr).AddrPort(), netip.AddrPort{}).createJobs()}, nil
 }
 
 // Start runs acceptor as the only task that may call Accept. The socket closes when it returns.
-func (l *Listener) Start(acceptor func()) { l.socket.Start(acceptor, nil) }
+func (l *Listener) Start(acceptor func()) {
+	l.socket.Start(func() bool {
+		acceptor()
+		return true
+	}, func() bool { return true })
+}
 
 // Close makes Accept return net.ErrClosed. Any goroutine may call it.
 func (l *Listener) Close() error { return l.socket.Close() }

@@ -48,9 +48,9 @@ type Loop struct {
 	silentClients clientList
 	// refusedCredit is the time that ClassRefused may use ahead of the other classes. It was last raised at creditedAt.
 	refusedCredit, creditedAt time.Duration
-	// serveClient is the function of every client's task.
-	serveClient func()
-	turnStart   time.Duration
+	// serveClient is the function of every client's task, and serveJob that of every job's.
+	serveClient, serveJob func()
+	turnStart             time.Duration
 	// polledTime is the pool's logical time before the latest poll that returned all ready events. completePollCount counts such polls.
 	polledTime        int64
 	completePollCount uint64
@@ -125,10 +125,10 @@ func (l *Loop) takeAssignment(idle *task) (function func()) {
 
 // finishTask reports whether the loop keeps finished for another function.
 func (l *Loop) finishTask(finished *task) (isKept bool) {
-	if finished.client == nil { // A client holds a reference for all of its tasks.
+	if finished.client == nil && finished.job == nil { // A connection holds a reference for all of its tasks.
 		defer l.release()
 	}
-	finished.client = nil
+	finished.client, finished.job = nil, nil
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if isKept = len(l.idleTasks) < maxIdleTaskCount; isKept {
@@ -160,6 +160,7 @@ func (l *Loop) stop() {
 
 func (l *Loop) run() {
 	l.serveClient = func() { l.current.Load().client.serveInput() }
+	l.serveJob = func() { l.current.Load().job.runFunction() }
 	for l.turnStart = l.pool.Now(); l.pollEvents(); {
 		l.runQueuedTasks(priorityRunning)
 		l.runResumedClients()
@@ -246,7 +247,9 @@ func (l *Loop) runQueuedTasks(lastPriority priority) {
 		l.mutex.Unlock()
 		for _, runnable := range l.running {
 			runnable.isQueued.Store(false)
-			if client := runnable.client; client != nil && client.class == ClassBulk {
+			if due := runnable.job; due != nil && runnable == &due.entry {
+				l.runJob(due)
+			} else if client := runnable.client; client != nil && client.class == ClassBulk {
 				client.queueInput(l.turnStart)
 			} else {
 				l.runTask(runnable)

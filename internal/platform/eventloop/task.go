@@ -43,6 +43,8 @@ type task struct {
 	yield  func(struct{}) bool
 	// client is the connection of Listener.Accept that the task serves, or nil.
 	client *Connection
+	// job is the one that the task runs, or whose entry it is, or nil.
+	job *job
 	// wakeTime is valid while timerIndex, the position in Loop.timers, is not negative.
 	wakeTime   time.Duration
 	timerIndex int

@@ -85,9 +85,7 @@ type clientConnection struct {
 }
 
 func newClientConnection(target *peer) *clientConnection {
-	connection := &clientConnection{peer: target, clock: clockSender{lane: target.lane}}
-	connection.initialize(target.transport)
-	return connection
+	return &clientConnection{sendQueue: sendQueue{transport: target.transport}, peer: target, clock: clockSender{lane: target.lane}}
 }
 
 // startCall queues call. It returns open == false if the connection is closed.
@@ -172,23 +170,18 @@ func (c *clientConnection) connect(loop *eventloop.Loop, dialTime time.Duration)
 		c.fail(err)
 		return
 	}
-	c.attachSocket(socket)
-	socket.Start(func() {
-		defer stopWatching()
-		connection, err := transport.openStream(socket, sideClient, transport.options.getDialedDestination(c.peer.target))
-		if err == nil {
-			err = c.configureLane(c.peer.lane)
-		}
-		if err == nil {
-			err = c.exchangeFrames(connection, buffer.Allocate, c.completeCall)
-		}
-		c.fail(err)
-	}, func() {
-		if err := c.writeFrames(c.prepareWrite); err != nil {
-			c.fail(err)
-		}
-	})
+	c.startSocket(socket, c, func() { stopWatching() })
 }
+
+func (c *clientConnection) openStream() (*stream, error) {
+	opened, err := c.transport.openStream(c.socket, sideClient, c.transport.options.getDialedDestination(c.peer.target))
+	if err != nil {
+		return nil, err
+	}
+	return opened, c.configureLane(c.peer.lane)
+}
+
+func (*clientConnection) allocateAttachment(size int) *buffer.Buffer { return buffer.Allocate(size) }
 
 // dialPeer tolerates a first packet that takes seconds, as it does when many machines first contact each other at once.
 func (c *clientConnection) dialPeer() (net.Conn, error) {
@@ -217,7 +210,6 @@ func (c *clientConnection) dialOnce(timeout time.Duration) (net.Conn, error) {
 	return transport.dialAddress(&dialer, c.peer.target.Address)
 }
 
-// prepareWrite implements writePolicy.
 func (c *clientConnection) prepareWrite() (prefix []byte, holdTime time.Duration) {
 	now := c.transport.getTime()
 	if holdTime = c.pacer.getHoldTime(now); holdTime > 0 && c.peer.lane == rpc.LaneBatched && c.batch.memoryBytes < maxHeldBytes {
@@ -227,14 +219,15 @@ func (c *clientConnection) prepareWrite() (prefix []byte, holdTime time.Duration
 	return c.clock.encodeFrame(now), 0
 }
 
-func (c *clientConnection) completeCall(reply frame) error {
+// handleFrame completes a call.
+func (c *clientConnection) handleFrame(reply frame) error {
 	if reply.tag > tagExpired {
 		return fmt.Errorf("%w: reply tag=%d", errInvalidFrame, reply.tag)
 	}
 	c.peer.health.RecordFrame()
 	c.mutex.Lock()
 	if c.pacer.recordReply(reply.callID, c.transport.getTime) && c.batch.frameCount > 0 {
-		c.writerSignal.Notify()
+		c.requestWriteLocked()
 	}
 	c.replyCount++
 	var call pendingCall

@@ -2,18 +2,31 @@ package tcp
 
 import (
 	"bytes"
+	"io"
 	"testing"
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/platform/buffer"
-	"tenure/internal/platform/sched"
 )
 
 type rawMessage []byte
 
 func (m rawMessage) MarshalMsg(data []byte) ([]byte, error) { return append(data, m...), nil }
+
+type blockingSource struct{ io.Reader }
+
+func (blockingSource) IsDrained() bool { return false }
+
+type frameHandlerFunc func(frame) error
+
+func (f frameHandlerFunc) handleFrame(received frame) error { return f(received) }
+
+// readFrames calls deliver for each frame of source until either fails.
+func readFrames(source io.Reader, deliver frameHandlerFunc) error {
+	return (&frameReader{source: blockingSource{source}, allocateAttachment: buffer.Allocate}).readFrames(deliver)
+}
 
 // FuzzReadFrames checks that the frames accepted from any input encode to a prefix of that input.
 func FuzzReadFrames(f *testing.F) {
@@ -22,8 +35,8 @@ func FuzzReadFrames(f *testing.F) {
 	f.Add(append(request, failure...))
 	f.Add(bytes.Repeat([]byte{0xff}, headerBytes))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		queue := sendQueue{transport: &Transport{}, writerSignal: sched.NewSystem().NewSignal()}
-		require.Error(t, readFrames(iotest.HalfReader(bytes.NewReader(input)), buffer.Allocate, func(received frame) error {
+		queue := sendQueue{transport: &Transport{}}
+		require.Error(t, readFrames(iotest.HalfReader(bytes.NewReader(input)), func(received frame) error {
 			require.Error(t, decodeError(received.message))
 			require.NoError(t, queue.enqueueLocked(received.frameHeader, rawMessage(received.message), received.attachment))
 			return nil

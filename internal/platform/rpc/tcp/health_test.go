@@ -43,7 +43,7 @@ func TestRequestIsDroppedAfterDeadlineOnSendersClock(t *testing.T) {
 	_, err := socket.Write(requests)
 	require.NoError(t, err)
 	var replies []frameHeader
-	require.ErrorIs(t, readFrames(socket, buffer.Allocate, func(reply frame) error {
+	require.ErrorIs(t, readFrames(socket, func(reply frame) error {
 		if replies = append(replies, reply.frameHeader); len(replies) == 2 {
 			return io.EOF
 		}
@@ -56,7 +56,7 @@ func TestEarlyDropClosesConnection(t *testing.T) {
 	client := startNode(t)
 	peer := listenRaw(t, func(socket net.Conn) {
 		_ = authenticate(socket, client.transport.options.Secret, sideServer, testDestination)
-		_ = readFrames(socket, buffer.Allocate, func(request frame) error {
+		_ = readFrames(socket, func(request frame) error {
 			reply, _ := appendFrame(nil, frameHeader{callID: request.callID, tag: tagExpired}, nil, nil)
 			_, err := socket.Write(reply)
 			return err

@@ -1,7 +1,6 @@
 package tcp
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/eventloop"
-	"tenure/internal/platform/sched"
 )
 
 // maxRetainedBytes limits the encoding buffer that a connection keeps between writes.
@@ -57,8 +55,10 @@ func (b *frameBatch) reset() {
 // sendQueue collects the frames of one turn of a loop, and of any goroutine, for one write.
 type sendQueue struct {
 	transport *Transport
-	// writerSignal is notified when batch gets its first frame, when the handshake ends and when the queue closes.
-	writerSignal sched.Signal
+	// reader belongs to the connection's reader, and writing and segments to its writer.
+	reader   frameReader
+	writing  frameBatch
+	segments [][]byte
 
 	// mutex guards the fields below, and the state of the struct that embeds the queue.
 	mutex sync.Mutex
@@ -71,10 +71,6 @@ type sendQueue struct {
 	destination *stream
 	// isUrgent is set once the connection is known to carry rpc.LaneLiveness.
 	isUrgent bool
-}
-
-func (q *sendQueue) initialize(transport *Transport) {
-	q.transport, q.writerSignal = transport, transport.loops.NewSignal()
 }
 
 // isFullLocked reports whether the connection must refuse a new call. The total limit does not apply if isLiveness is set.
@@ -99,11 +95,17 @@ func (q *sendQueue) enqueueLocked(header frameHeader, message msgp.Marshaler, at
 	}
 	q.batch.encoded = encoded
 	if q.batch.frameCount++; q.batch.frameCount == 1 {
-		q.writerSignal.Notify()
+		q.requestWriteLocked()
 	}
 	q.batch.memoryBytes += size
 	q.addQueuedBytes(size)
 	return nil
+}
+
+func (q *sendQueue) requestWriteLocked() {
+	if q.destination != nil {
+		q.socket.RequestWrite()
+	}
 }
 
 // closeLocked discards the unsent frames, and ends the reader and the writer.
@@ -111,7 +113,6 @@ func (q *sendQueue) closeLocked() {
 	q.addQueuedBytes(-q.queuedBytes)
 	q.closed = true
 	q.batch.reset()
-	q.writerSignal.Notify()
 	if q.socket != nil {
 		_ = q.socket.Close()
 	}
@@ -133,53 +134,83 @@ func (q *sendQueue) attachSocket(socket *eventloop.Connection) {
 	}
 }
 
-// exchangeFrames lets the writer start, and passes each received frame to deliver until the connection fails.
-func (q *sendQueue) exchangeFrames(connection *stream, allocateAttachment func(size int) *buffer.Buffer, deliver func(frame) error) error {
-	q.transport.counters.openConnections.Add(1)
-	defer q.transport.counters.openConnections.Add(-1)
-	q.mutex.Lock()
-	q.destination = connection
-	q.mutex.Unlock()
-	q.writerSignal.Notify()
-	return readFrames(connection.Reader, allocateAttachment, deliver)
+// connectionSide is what differs between the two ends of a connection.
+type connectionSide interface {
+	// openStream performs the handshakes, in the reader.
+	openStream() (*stream, error)
+	allocateAttachment(size int) *buffer.Buffer
+	frameHandler
+	// prepareWrite runs under the queue's mutex before each write. It returns the frames that precede the batch, or else a time for which the batch waits.
+	prepareWrite() (prefix []byte, holdTime time.Duration)
+	// fail closes the queue. It is called when the reader ends, and if a write fails.
+	fail(cause error)
 }
 
-// writePolicy runs under the queue's mutex before each write. It returns the frames that precede the batch, or else a time for which the batch waits.
-type writePolicy func() (prefix []byte, holdTime time.Duration)
+// startSocket exchanges frames on socket until it fails or the queue is closed, and then calls handleEnd.
+func (q *sendQueue) startSocket(socket *eventloop.Connection, local connectionSide, handleEnd func()) {
+	q.attachSocket(socket)
+	socket.Start(func() bool {
+		err := q.readInput(local)
+		if err != nil {
+			local.fail(err)
+			handleEnd()
+		}
+		return err != nil
+	}, func() bool { return q.writeBatch(local) })
+}
 
-// writeFrames sends each batch until the queue is closed or a write fails.
-func (q *sendQueue) writeFrames(prepareWrite writePolicy) error {
-	var writing frameBatch
-	var segments [][]byte
-	for timeout := sched.Forever; ; {
-		q.writerSignal.Wait(timeout)
-		var prefix []byte
-		var holdTime time.Duration
-		q.mutex.Lock()
-		destination, isClosed := q.destination, q.closed
-		if destination != nil && q.batch.frameCount > 0 {
-			if prefix, holdTime = prepareWrite(); holdTime == 0 {
-				q.batch, writing = writing, q.batch
-			}
-		}
-		if q.isUrgent {
-			q.socket.SetUrgent()
-		}
-		q.mutex.Unlock()
-		if isClosed {
-			return nil
-		}
-		if timeout = cmp.Or(holdTime, sched.Forever); writing.frameCount == 0 {
-			continue
-		}
-		segments = writing.appendSegments(append(segments[:0], prefix))
-		q.transport.counters.countWrite(writing.frameCount, segments)
-		if err := destination.writeSegments(segments); err != nil {
+// readInput returns nil once it has handled all input.
+func (q *sendQueue) readInput(local connectionSide) error {
+	if q.reader.source == nil {
+		opened, err := local.openStream()
+		if err != nil {
 			return err
 		}
+		q.reader = frameReader{source: opened.frameSource, allocateAttachment: local.allocateAttachment}
+		q.transport.counters.openConnections.Add(1)
 		q.mutex.Lock()
-		q.addQueuedBytes(-writing.memoryBytes)
+		q.destination = opened
+		q.requestWriteLocked()
 		q.mutex.Unlock()
-		writing.reset()
 	}
+	err := q.reader.readFrames(local)
+	if err != nil {
+		q.transport.counters.openConnections.Add(-1)
+	}
+	return err
+}
+
+// writeBatch sends the queued frames, unless local holds them back. It returns true once the queue is closed.
+func (q *sendQueue) writeBatch(local connectionSide) (isDone bool) {
+	q.mutex.Lock()
+	destination, isClosed := q.destination, q.closed
+	if destination == nil || q.batch.frameCount == 0 {
+		q.mutex.Unlock()
+		return isClosed
+	}
+	prefix, holdTime := local.prepareWrite()
+	if holdTime > 0 {
+		q.socket.RequestWriteAfter(holdTime)
+		q.mutex.Unlock()
+		return false
+	}
+	q.batch, q.writing = q.writing, q.batch
+	q.mutex.Unlock()
+	if q.segments = q.segments[:0]; prefix != nil {
+		q.segments = append(q.segments, prefix)
+	}
+	q.segments = q.writing.appendSegments(q.segments)
+	q.transport.counters.countWrite(q.writing.frameCount, q.segments)
+	err := destination.writeSegments(q.segments)
+	writtenBytes := q.writing.memoryBytes
+	if q.writing.reset(); err != nil {
+		local.fail(err)
+		return true
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.addQueuedBytes(-writtenBytes); q.batch.frameCount == 0 {
+		q.batch, q.writing = q.writing, q.batch // The buffer that was just written is in the processor's cache.
+	}
+	return q.closed
 }

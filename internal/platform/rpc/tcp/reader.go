@@ -20,9 +20,21 @@ const (
 	shortReadBytes       = 2 << 10
 )
 
+// frameSource is the input of a connection.
+type frameSource interface {
+	io.Reader
+	// IsDrained reports whether a Read is certain to wait.
+	IsDrained() bool
+}
+
+type frameHandler interface {
+	// handleFrame owns the attachment. The message is valid only until it returns.
+	handleFrame(received frame) error
+}
+
 // frameReader parses the frames of one connection.
 type frameReader struct {
-	source             io.Reader
+	source             frameSource
 	allocateAttachment func(size int) *buffer.Buffer
 	// unread is the part of storage that has been read and not parsed.
 	storage, unread []byte
@@ -30,21 +42,26 @@ type frameReader struct {
 	shortReadCount int
 }
 
-// readFrames calls deliver for each frame of source until either fails. A
-// frame's message is valid only until deliver returns.
-func readFrames(source io.Reader, allocateAttachment func(size int) *buffer.Buffer, deliver func(frame) error) error {
-	reader := &frameReader{source: source, allocateAttachment: allocateAttachment, storage: make([]byte, readBufferBytes)}
-	for {
-		received, largeMessage, err := reader.readFrame()
+// readFrames passes each frame to handler. It returns nil once the source is drained between two frames.
+func (r *frameReader) readFrames(handler frameHandler) error {
+	// The connections of a loop get the same buffer from the pool, so it stays in the processor's cache.
+	pooled := buffer.Allocate(readBufferBytes)
+	defer func() {
+		r.storage, r.unread = nil, nil
+		pooled.Release()
+	}()
+	for r.storage = pooled.Bytes; len(r.unread) > 0 || !r.source.IsDrained(); {
+		received, largeMessage, err := r.readFrame()
 		if err != nil {
 			received.attachment.Release()
 			return err
 		}
-		if err := deliver(received); err != nil {
+		if err := handler.handleFrame(received); err != nil {
 			return err
 		}
 		largeMessage.Release()
 	}
+	return nil
 }
 
 // readFrame returns the message's buffer as largeMessage, unless it fits into r.storage.

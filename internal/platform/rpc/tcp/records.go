@@ -24,12 +24,8 @@ const (
 	contentApplicationData = 23
 )
 
-const (
-	// maxRecordBatchBytes limits the records of one system call.
-	maxRecordBatchBytes = 256 << 10
-	// maxRecordInputBytes limits a connection's buffer for received records, which starts with room for one and doubles when a read fills it.
-	maxRecordInputBytes = 8 * maxRecordBytes
-)
+// maxRecordBatchBytes limits the records of one system call.
+const maxRecordBatchBytes = 256 << 10
 
 var errInvalidRecord = errors.New("invalid TLS record")
 
@@ -105,14 +101,25 @@ func (w *recordWriter) appendRecord(records []byte, segments [][]byte) (extended
 // ticket or key update, so any other content ends the connection.
 type recordReader struct {
 	recordCipher
-	source io.Reader
-	// unread is the part of storage that holds encrypted records, and plaintext the rest of one that was decrypted in place.
-	storage, unread, plaintext []byte
-	isStorageFull              bool
+	source frameSource
+	// storage is nil while it would be empty. unread is its part that holds encrypted records, and plaintext the rest of one that was decrypted in place.
+	storage           *buffer.Buffer
+	unread, plaintext []byte
+}
+
+// IsDrained implements frameSource.
+func (r *recordReader) IsDrained() bool { return r.storage == nil && r.source.IsDrained() }
+
+func (r *recordReader) releaseEmptyStorage() {
+	if len(r.unread) == 0 && len(r.plaintext) == 0 {
+		r.storage.Release()
+		r.storage, r.unread, r.plaintext = nil, nil, nil
+	}
 }
 
 // Read returns data of at most one record. It may overwrite all of data.
 func (r *recordReader) Read(data []byte) (int, error) {
+	defer r.releaseEmptyStorage()
 	for len(r.plaintext) == 0 {
 		record, err := r.takeRecord()
 		if err != nil {
@@ -175,11 +182,11 @@ func (r *recordReader) fillStorage(size int) error {
 	if len(r.unread) >= size {
 		return nil
 	}
-	if r.storage == nil || r.isStorageFull && len(r.storage) < maxRecordInputBytes {
-		r.storage = make([]byte, max(maxRecordBytes, 2*len(r.storage)))
+	if r.storage == nil {
+		r.storage = buffer.Allocate(readBufferBytes)
 	}
-	keptCount := copy(r.storage, r.unread)
-	count, err := io.ReadAtLeast(r.source, r.storage[keptCount:], size-keptCount)
-	r.unread, r.isStorageFull = r.storage[:keptCount+count], keptCount+count == len(r.storage)
+	keptCount := copy(r.storage.Bytes, r.unread)
+	count, err := io.ReadAtLeast(r.source, r.storage.Bytes[keptCount:], size-keptCount)
+	r.unread = r.storage.Bytes[:keptCount+count]
 	return err
 }

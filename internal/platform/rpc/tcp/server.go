@@ -32,8 +32,6 @@ type serverConnection struct {
 	sendQueue
 	// refusalBytes counts the bytes queued since the queue was last below its limit.
 	refusalBytes int
-	// loopIndex is that of the loop that runs the connection's handlers.
-	loopIndex int
 	// freeResponders and clock belong to the reader.
 	freeResponders []responder
 	clock          remoteClock
@@ -52,35 +50,23 @@ func (t *Transport) serveConnection(accepted *net.TCPConn) {
 		t.logWarning("accept failed", accepted.RemoteAddr().String(), err)
 		return
 	}
-	c := &serverConnection{loopIndex: loopIndex}
+	c := &serverConnection{sendQueue: sendQueue{transport: t}}
 	t.acceptedCounts[loopIndex].Add(1)
-	c.initialize(t)
-	c.attachSocket(socket)
 	t.handshakeCount.Add(1)
-	socket.Start(c.readRequests, func() {
-		if c.writeFrames(func() ([]byte, time.Duration) { return nil, 0 }) != nil {
-			c.shutDown()
-		}
+	stopWatching := context.AfterFunc(t.ctx, func() { c.fail(net.ErrClosed) })
+	c.startSocket(socket, c, func() {
+		stopWatching()
+		t.acceptedCounts[loopIndex].Add(-1)
 	})
 }
 
-func (c *serverConnection) readRequests() {
-	t := c.transport
-	defer t.acceptedCounts[c.loopIndex].Add(-1)
-	defer c.shutDown()
-	defer context.AfterFunc(t.ctx, c.shutDown)()
-	connection, err := t.openStream(c.socket, sideServer, t.options.getOwnDestination())
-	t.handshakeCount.Add(-1)
-	if err != nil {
-		return
-	}
-	if err := c.exchangeFrames(connection, t.allocateRequestAttachment, c.dispatchRequest); errors.Is(err, errInvalidFrame) {
-		t.logWarning("peer sent an invalid frame", c.socket.RemoteAddr().String(), err)
-	}
+func (c *serverConnection) openStream() (*stream, error) {
+	defer c.transport.handshakeCount.Add(-1)
+	return c.transport.openStream(c.socket, sideServer, c.transport.options.getOwnDestination())
 }
 
-func (t *Transport) allocateRequestAttachment(size int) *buffer.Buffer {
-	if t.options.ReceivesIntoHugePages {
+func (c *serverConnection) allocateAttachment(size int) *buffer.Buffer {
+	if c.transport.options.ReceivesIntoHugePages {
 		if contiguous := buffer.AllocateContiguous(size, maxRequestPageCount); contiguous != nil {
 			return contiguous
 		}
@@ -88,13 +74,19 @@ func (t *Transport) allocateRequestAttachment(size int) *buffer.Buffer {
 	return buffer.Allocate(size)
 }
 
-func (c *serverConnection) shutDown() {
+func (*serverConnection) prepareWrite() (prefix []byte, holdTime time.Duration) { return nil, 0 }
+
+func (c *serverConnection) fail(cause error) {
+	if errors.Is(cause, errInvalidFrame) {
+		c.transport.logWarning("peer sent an invalid frame", c.socket.RemoteAddr().String(), cause)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closeLocked()
 }
 
-func (c *serverConnection) dispatchRequest(request frame) error {
+// handleFrame passes a request to its handler.
+func (c *serverConnection) handleFrame(request frame) error {
 	now := c.transport.getTime()
 	if request.tag == tagClock {
 		isFirst := !c.clock.isKnown
@@ -111,7 +103,7 @@ func (c *serverConnection) dispatchRequest(request frame) error {
 	c.freeResponders = c.freeResponders[1:]
 	*reply = responder{connection: c, callID: request.callID, deadline: c.clock.convertDeadline(request.time, now)}
 
-	handler, found := c.transport.handlers.Load(rpc.MethodID(request.tag))
+	handler, found := (*c.transport.handlers.Load())[rpc.MethodID(request.tag)]
 	c.mutex.Lock()
 	full := c.isFullLocked(c.isUrgent)
 	c.mutex.Unlock()
@@ -124,7 +116,7 @@ func (c *serverConnection) dispatchRequest(request frame) error {
 	case full:
 		reply.Respond(nil, nil, rpc.ErrOverloaded)
 	default:
-		handler.(rpc.Handler)(request.message, request.attachment, reply)
+		handler(request.message, request.attachment, reply)
 		return nil
 	}
 	request.attachment.Release()

@@ -22,7 +22,7 @@ func isBulkLane(lane rpc.Lane) bool { return lane == rpc.LaneData || lane == rpc
 
 // stream is an authenticated connection.
 type stream struct {
-	io.Reader
+	frameSource
 	io.Writer
 	// writeSegments sends the concatenation of segments with as few system calls as possible. It modifies their elements.
 	writeSegments func(segments [][]byte) error

@@ -98,9 +98,14 @@ func (s *handshakeSocket) Read(data []byte) (int, error) {
 	return count, err
 }
 
+type drainableSocket interface {
+	net.Conn
+	frameSource
+}
+
 // startTLS performs the handshake with crypto/tls, and returns the two directions of the session.
 // crypto/tls then sends nothing more, since each record of its own would reuse a nonce.
-func startTLS(socket net.Conn, config *tls.Config, local side) (*recordReader, *recordWriter, error) {
+func startTLS(socket drainableSocket, config *tls.Config, local side) (*recordReader, *recordWriter, error) {
 	var secrets trafficSecrets
 	config = config.Clone()
 	config.MinVersion, config.MaxVersion, config.SessionTicketsDisabled, config.KeyLogWriter = tls.VersionTLS13, tls.VersionTLS13, true, &secrets

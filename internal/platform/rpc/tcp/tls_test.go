@@ -20,6 +20,10 @@ func generateBytes(size int) []byte {
 	return data
 }
 
+type blockingSocket struct{ net.Conn }
+
+func (blockingSocket) IsDrained() bool { return false }
+
 func connectSockets(t *testing.T) (client, server net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -47,7 +51,7 @@ func TestRecordsInteroperateWithTheStandardLibrary(t *testing.T) {
 		var group errgroup.Group
 		group.Go(func() error { _, err := peer.Write(expected); return err })
 		group.Go(func() error { _, err := io.ReadFull(peer, receivedByPeer); return err })
-		reader, writer, err := startTLS(socket, options.TLS, local)
+		reader, writer, err := startTLS(blockingSocket{socket}, options.TLS, local)
 		require.NoError(t, err)
 		require.NoError(t, writer.writeSegments(slices.Clone(segments)))
 		for _, segment := range segments {
@@ -82,7 +86,7 @@ func encryptRecords(t testing.TB, suite cipherSuite, contents ...string) (record
 }
 
 func decryptRecords(t testing.TB, suite cipherSuite, input []byte) (string, error) {
-	content, err := io.ReadAll(&recordReader{recordCipher: deriveTestCipher(t, suite), source: iotest.HalfReader(bytes.NewReader(input))})
+	content, err := io.ReadAll(&recordReader{recordCipher: deriveTestCipher(t, suite), source: blockingSource{iotest.HalfReader(bytes.NewReader(input))}})
 	return string(content), err
 }
 

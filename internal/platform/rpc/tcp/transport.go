@@ -2,8 +2,8 @@
 //
 // Each event loop dials one connection per (peer, lane) on first use, except that all
 // loops share that of rpc.LaneBatched, whose writes a pacer spaces. A connection
-// has a reader task, which runs handlers and completions inline, and a writer task,
-// which sends all frames of the loop's turn in one system call.
+// has a reader, which runs handlers and completions inline, and a writer, which sends all frames
+// of the loop's turn in one system call. Neither keeps a task or a read buffer between turns.
 // docs/formats/rpc.md specifies the handshake and the frames.
 package tcp
 
@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -132,8 +133,10 @@ type Transport struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	handlers sync.Map // rpc.MethodID to rpc.Handler.
-	peers    [sched.MaxLoopCount]peerTable
+	// handlers is replaced under handlerMutex for each new method, so that a lookup takes no lock.
+	handlers     atomic.Pointer[map[rpc.MethodID]rpc.Handler]
+	handlerMutex sync.Mutex
+	peers        [sched.MaxLoopCount]peerTable
 	// acceptedCounts holds the number of accepted connections of each loop.
 	acceptedCounts [sched.MaxLoopCount]atomic.Int64
 	handshakeCount atomic.Int64
@@ -152,6 +155,7 @@ func New(loops *eventloop.Pool, options Options, logger *slog.Logger) *Transport
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	transport := &Transport{options: options, loops: loops, logger: logger, ctx: ctx, cancel: cancel}
+	transport.handlers.Store(&map[rpc.MethodID]rpc.Handler{})
 	transport.dialLimiter = rate.NewLimiter(rate.Every(options.DialInterval), dialBurstCount)
 	transport.resolver.lookUpHost = net.DefaultResolver.LookupHost
 	transport.HealthTable = rpc.NewHealthTable(loops, transport)
@@ -166,9 +170,14 @@ func (t *Transport) Close() {
 
 // Handle implements rpc.Transport.
 func (t *Transport) Handle(method rpc.MethodID, handler rpc.Handler) {
-	if _, loaded := t.handlers.LoadOrStore(method, handler); loaded {
+	t.handlerMutex.Lock()
+	defer t.handlerMutex.Unlock()
+	handlers := maps.Clone(*t.handlers.Load())
+	if handlers[method] != nil {
 		panic(fmt.Sprintf("tcp: method %#x already has a handler", method))
 	}
+	handlers[method] = handler
+	t.handlers.Store(&handlers)
 }
 
 // Send implements rpc.Transport.

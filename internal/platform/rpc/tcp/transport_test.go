@@ -284,7 +284,7 @@ func TestBulkTransferOutlastsClosedReceiveWindow(t *testing.T) {
 	peer := listenRaw(t, func(socket net.Conn) {
 		_ = authenticate(socket, server.transport.options.Secret, sideServer, testDestination)
 		time.Sleep(time.Second)
-		_ = readFrames(socket, buffer.Allocate, func(request frame) error {
+		_ = readFrames(socket, func(request frame) error {
 			reply, _ := appendFrame(nil, frameHeader{callID: request.callID}, &testMessage{}, nil)
 			_, err := socket.Write(reply)
 			return err
@@ -318,7 +318,7 @@ func requireBoundedReplyQueue(t *testing.T, server testNode) {
 	require.NoError(t, err)
 
 	replyCount, overloadedCount := 0, 0
-	require.ErrorIs(t, readFrames(socket, buffer.Allocate, func(reply frame) error {
+	require.ErrorIs(t, readFrames(socket, func(reply frame) error {
 		if reply.tag == tagError && errors.Is(decodeError(reply.message), rpc.ErrOverloaded) {
 			overloadedCount++
 		}
