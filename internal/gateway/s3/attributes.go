@@ -12,18 +12,18 @@ var attributeNames = []string{"ETag", "Checksum", "ObjectParts", "StorageClass",
 
 func getObjectAttributes(r *request) error {
 	isRequested := map[string]bool{}
-	for member := range bytes.SplitSeq(r.fields[fieldObjectAttributes], []byte(",")) {
+	for member := range bytes.SplitSeq(r.getField(fieldObjectAttributes), []byte(",")) {
 		name := string(bytes.TrimSpace(member))
 		if !slices.Contains(attributeNames, name) {
 			return newArgumentError("x-amz-object-attributes must list some of %v, not %.100q.", attributeNames, name)
 		}
 		isRequested[name] = true
 	}
-	limit, err := parseCount(fieldNames[fieldMaxParts], r.fields[fieldMaxParts], maxPageSize, maxPageSize)
+	limit, err := parseCount(fieldNames[fieldMaxParts], r.getField(fieldMaxParts), maxPageSize, maxPageSize)
 	if err != nil {
 		return err
 	}
-	marker, err := parseCount(fieldNames[fieldPartNumberMarker], r.fields[fieldPartNumberMarker], 0, object.MaxPartNumber)
+	marker, err := parseCount(fieldNames[fieldPartNumberMarker], r.getField(fieldPartNumberMarker), 0, object.MaxPartNumber)
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ type authenticator struct {
 // authenticate sets r.credentials and the principal. A request without credentials is anonymous; one with invalid credentials never is.
 func (a *authenticator) authenticate(r *request) error {
 	isPresigned := r.query.hasParameter("X-Amz-Signature")
-	switch encoded, isBasic := cutPrefixFold(r.fields[fieldAuthorization], "Basic "); {
+	switch encoded, isBasic := cutPrefixFold(r.getField(fieldAuthorization), "Basic "); {
 	case isPresigned && r.hasField(fieldAuthorization):
 		return newArgumentError("The request has both an Authorization header and X-Amz-Signature.")
 	case isPresigned:
@@ -74,9 +74,9 @@ func (a *authenticator) authenticate(r *request) error {
 	case isBasic:
 		r.credentials.method = methodBasic
 		return a.authenticatePassword(r, encoded)
-	case findToken(r.fields[fieldAuthorization]) != nil:
+	case findToken(r.getField(fieldAuthorization)) != nil:
 		r.credentials.method = methodBearer
-		return a.authenticateSecret(r, findToken(r.fields[fieldAuthorization]), errTokenMismatch)
+		return a.authenticateSecret(r, findToken(r.getField(fieldAuthorization)), errTokenMismatch)
 	case r.hasField(fieldAuthorization):
 		r.credentials.method = methodSignature
 		return a.authenticateSignature(r, parseAuthorizationHeader)
@@ -108,12 +108,13 @@ func (a *authenticator) authenticateSignature(r *request, parseClaim func(*messa
 	if err != nil {
 		return err
 	}
-	if err := collectSignedHeaders(&r.message, claim.signedHeaders); err != nil {
+	signedHeaders, err := appendSignedHeaders(make([]pair, 0, usualHeaderCount), &r.message, claim.signedHeaders)
+	if err != nil {
 		return err
 	}
-	err = r.api.Authenticate(id, r.fields[fieldSecurityToken], r.startedAt, func(secret api.Secret) bool {
+	err = r.api.Authenticate(id, r.getField(fieldSecurityToken), r.startedAt, func(secret api.Secret) bool {
 		signingKey, err := a.getSigningKey(r, secret, id, date, region)
-		if err != nil || !verifySignature(&r.message, &claim, signingKey) {
+		if err != nil || !verifySignature(&r.message, &claim, signedHeaders, signingKey) {
 			return false
 		}
 		r.credentials.signer = chunkSigner{key: signingKey, timestamp: claim.timestamp, previous: sigv4.Signature(claim.signature)}
@@ -133,9 +134,8 @@ func (a *authenticator) getSigningKey(r *request, secret api.Secret, id, date, r
 		return sigv4.NewSTSKey(text, string(date), string(region)), err
 	}
 	// The salt is in the cache identity, so that each secret of an ID has its own entry.
-	start := len(r.arena)
-	r.arena = append(append(append(r.arena, id...), '/'), secret.GetSalt()...)
-	return a.signingKeys.GetKey(r.arena[start:], date, region, secret.Resolve)
+	identity := append(append(append(make([]byte, 0, 96), id...), '/'), secret.GetSalt()...)
+	return a.signingKeys.GetKey(identity, date, region, secret.Resolve)
 }
 
 // authenticatePassword verifies Basic credentials (RFC 7617), whose user name is an access key's ID and whose password is its secret.
@@ -190,10 +190,10 @@ func (a *authenticator) isConfidential(r *request) bool {
 
 // hasPlainHop reports whether any of the proxies that relayed m has received it over plain HTTP.
 func hasPlainHop(m *message) bool {
-	if m.hasField(fieldForwardedProtocol) && httpguts.HeaderValuesContainsToken([]string{string(m.fields[fieldForwardedProtocol])}, "http") {
+	if m.hasField(fieldForwardedProtocol) && httpguts.HeaderValuesContainsToken([]string{string(m.getField(fieldForwardedProtocol))}, "http") {
 		return true
 	}
-	return m.hasField(fieldForwarded) && plainForwardedPattern.Match(m.fields[fieldForwarded])
+	return m.hasField(fieldForwarded) && plainForwardedPattern.Match(m.getField(fieldForwarded))
 }
 
 // convertAuthenticationError returns absence if the access key does not exist, and mismatch if the sender lacks its secret.

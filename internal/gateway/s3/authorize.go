@@ -58,7 +58,7 @@ func (r *request) serveOperation() error { return r.explainError(r.operation.ser
 func (r *request) explainError(err error) error {
 	// A wrong addressing style, or a proxy that changes the Host or the path, makes a request name another bucket than its sender meant.
 	if err != nil && errors.Is(err, object.ErrNoSuchBucket) && !r.hasField(fieldCopySource) {
-		return newError(404, "NoSuchBucket", "The bucket %.100q, which the Host %.100q and the path select, does not exist.", r.name.Bucket, r.fields[fieldHost]).
+		return newError(404, "NoSuchBucket", "The bucket %.100q, which the Host %.100q and the path select, does not exist.", r.name.Bucket, r.getField(fieldHost)).
 			addDetail("BucketName", r.name.Bucket)
 	}
 	return err

@@ -30,20 +30,20 @@ func isConditionName(name []byte) bool {
 
 // normalizeConditions rewrites the ETag lists in fields to the form that object.ETag.Matches
 // evaluates. It refuses a condition that would otherwise pass because it was not understood.
-func normalizeConditions(fields *[fieldCount][]byte, present fieldSet, isWrite bool) error {
+func normalizeConditions(fields *fieldTable, isWrite bool) error {
 	for _, id := range [...]field{fieldIfMatch, fieldIfNoneMatch, fieldCopyIfMatch, fieldCopyIfNoneMatch} {
-		if !present.contains(id) {
+		if !fields.hasField(id) {
 			continue
 		}
-		fields[id] = normalizeTagList(fields[id], id == fieldIfNoneMatch || id == fieldCopyIfNoneMatch)
+		fields.setField(id, normalizeTagList(fields.getField(id), id == fieldIfNoneMatch || id == fieldCopyIfNoneMatch))
 	}
-	if isWrite && present.contains(fieldIfNoneMatch) && !canMatchIssuedTag(fields[fieldIfNoneMatch]) {
-		return newArgumentError("If-None-Match must be * or a list of ETags that this server returned, not %.100q.", fields[fieldIfNoneMatch])
+	if isWrite && fields.hasField(fieldIfNoneMatch) && !canMatchIssuedTag(fields.getField(fieldIfNoneMatch)) {
+		return newArgumentError("If-None-Match must be * or a list of ETags that this server returned, not %.100q.", fields.getField(fieldIfNoneMatch))
 	}
 	// If-Modified-Since is absent from this list: if it is invalid, the current object is still a correct response.
 	for _, id := range [...]field{fieldIfUnmodifiedSince, fieldCopyIfModifiedSince, fieldCopyIfUnmodifiedSince} {
-		if present.contains(id) && parseDate(fields[id]) == 0 {
-			return newArgumentError("The header %s must be an HTTP date, not %.100q.", fieldNames[id], fields[id])
+		if fields.hasField(id) && parseDate(fields.getField(id)) == 0 {
+			return newArgumentError("The header %s must be an HTTP date, not %.100q.", fieldNames[id], fields.getField(id))
 		}
 	}
 	return nil
@@ -86,12 +86,12 @@ func canMatchIssuedTag(list []byte) bool {
 }
 
 // parseReadConditions reads the four consecutive fields that start at first. As in S3, a future If-Modified-Since has no effect.
-func parseReadConditions(fields *[fieldCount][]byte, first field, now time.Time) (conditions object.ReadConditions) {
-	conditions.IfMatch, conditions.IfNoneMatch = string(fields[first]), string(fields[first+1])
-	if date := parseDate(fields[first+2]); date <= now.Unix() {
+func parseReadConditions(fields *fieldTable, first field, now time.Time) (conditions object.ReadConditions) {
+	conditions.IfMatch, conditions.IfNoneMatch = string(fields.getField(first)), string(fields.getField(first+1))
+	if date := parseDate(fields.getField(first + 2)); date <= now.Unix() {
 		conditions.IfModifiedSince = date
 	}
-	conditions.IfUnmodifiedSince = parseDate(fields[first+3])
+	conditions.IfUnmodifiedSince = parseDate(fields.getField(first + 3))
 	return conditions
 }
 

@@ -77,9 +77,10 @@ func FuzzWriteCondition(f *testing.F) {
 	f.Add([]byte(`W/` + sampleTag + `, "*"`))
 	f.Add([]byte(sampleTag))
 	f.Fuzz(func(t *testing.T, value []byte) {
-		fields := [fieldCount][]byte{fieldIfNoneMatch: value}
-		if normalizeConditions(&fields, 1<<fieldIfNoneMatch, true) == nil {
-			require.Regexp(t, `^\*$|[0-9a-f]{32}`, string(fields[fieldIfNoneMatch]))
+		fields := fieldTable{presentFields: 1 << fieldIfNoneMatch}
+		fields.setField(fieldIfNoneMatch, value)
+		if normalizeConditions(&fields, true) == nil {
+			require.Regexp(t, `^\*$|[0-9a-f]{32}`, string(fields.getField(fieldIfNoneMatch)))
 		}
 	})
 }

@@ -73,6 +73,34 @@ type fieldSet uint64
 
 func (s fieldSet) contains(id field) bool { return s&(1<<id) != 0 }
 
+// fieldTable holds the values of a request's fields. A request has few of them, so an array of all would be most of its state.
+type fieldTable struct {
+	presentFields fieldSet
+	// fieldNumbers holds 1 plus the index in fieldValues of each field that has a value.
+	fieldNumbers [fieldCount]uint8
+	fieldValues  [][]byte
+}
+
+func (t *fieldTable) hasField(id field) bool { return t.presentFields.contains(id) }
+
+// getField returns nil for a field without a value.
+func (t *fieldTable) getField(id field) []byte {
+	if number := t.fieldNumbers[id]; number > 0 {
+		return t.fieldValues[number-1]
+	}
+	return nil
+}
+
+// setField does not change presentFields.
+func (t *fieldTable) setField(id field, value []byte) {
+	if number := t.fieldNumbers[id]; number > 0 {
+		t.fieldValues[number-1] = value
+	} else {
+		t.fieldValues = append(t.fieldValues, value)
+		t.fieldNumbers[id] = uint8(len(t.fieldValues))
+	}
+}
+
 const (
 	guardedFields        fieldSet = 1<<fieldCount - 1<<fieldIfMatch
 	writeConditionFields fieldSet = 1<<fieldIfMatch | 1<<fieldIfNoneMatch
@@ -137,13 +165,24 @@ var fieldNames = [fieldCount]string{
 	fieldContentRange:          "content-range",
 }
 
-var fieldsByName = func() map[string]field {
-	fields := make(map[string]field, fieldCount)
+// fieldsByLength lists the fields by the length of their names. Few have the same, so a search costs less than a hash.
+var fieldsByLength = func() (table [64][]field) {
 	for index, name := range fieldNames {
-		fields[name] = field(index)
+		table[len(name)] = append(table[len(name)], field(index))
 	}
-	return fields
+	return table
 }()
+
+func findField(name []byte) (id field, isField bool) {
+	if len(name) < len(fieldsByLength) {
+		for _, id := range fieldsByLength[len(name)] {
+			if fieldNames[id] == string(name) {
+				return id, true
+			}
+		}
+	}
+	return 0, false
+}
 
 // checksumKind relates a checksum algorithm to its header.
 type checksumKind struct {

@@ -67,11 +67,11 @@ func (m *message) parseHead(head []byte) (parsed framing, err error) {
 
 // parseBodyLength refuses every framing that two recipients could read differently.
 func (m *message) parseBodyLength(isHTTP10 bool) error {
-	switch coding := m.fields[fieldTransferEncoding]; {
+	switch coding := m.getField(fieldTransferEncoding); {
 	case m.hasField(fieldContentLength):
 		var isValid bool
 		// A repeated header has been joined with a comma, and so is not a number.
-		if m.contentLength, isValid = parseDecimal(m.fields[fieldContentLength]); !isValid {
+		if m.contentLength, isValid = parseDecimal(m.getField(fieldContentLength)); !isValid {
 			return errMalformedHTTP
 		}
 	case !m.hasField(fieldTransferEncoding):

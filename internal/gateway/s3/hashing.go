@@ -72,6 +72,11 @@ func (p *hashPipeline) waitForBlock() {
 	}
 }
 
+func (p *payload) startPipeline() {
+	p.startStreaming()
+	p.pipeline = p.request.server.startPipeline(p.md5Hash)
+}
+
 // stopHashing returns once nothing else reads the body.
 func (p *payload) stopHashing() {
 	if p.finishPipeline(); p.md5Queue != nil {

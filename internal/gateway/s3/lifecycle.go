@@ -109,7 +109,7 @@ func putLifecycle(r *request) error {
 	if err != nil {
 		return err
 	}
-	transitionSize := cmp.Or(string(r.fields[fieldTransitionMinimumSize]), defaultTransitionSize)
+	transitionSize := cmp.Or(string(r.getField(fieldTransitionMinimumSize)), defaultTransitionSize)
 	if transitionSize != defaultTransitionSize && transitionSize != variableTransitionSize {
 		return newArgumentError("%s must be %s or %s.", fieldNames[fieldTransitionMinimumSize], defaultTransitionSize, variableTransitionSize)
 	}

@@ -12,14 +12,14 @@ import (
 func describeRequest(r *request, failure *apiError, duration time.Duration) accesslog.Entry {
 	entry := accesslog.Entry{
 		Time: r.startedAt, Duration: duration, Authentication: r.credentials.method,
-		Address: r.peer.Address, ForwardedFor: r.fields[fieldForwardedFor],
+		Address: r.peer.Address, ForwardedFor: r.getField(fieldForwardedFor),
 		Operation: r.operation.name, Bucket: r.name.Bucket, Key: removeCredentials(r.name.Key),
-		IfMatch: r.fields[fieldIfMatch], IfNoneMatch: r.fields[fieldIfNoneMatch],
+		IfMatch: r.getField(fieldIfMatch), IfNoneMatch: r.getField(fieldIfNoneMatch),
 		Status: r.response.status, ETag: r.response.etag, ByteCount: r.payload.readCount,
 		RequestID: r.id[:], IdempotencyKey: r.getIdempotencyKey(),
 	}
 	entry.KeyID, entry.Job = r.api.GetClaimedSender()
-	if source, _, _ := bytes.Cut(r.fields[fieldCopySource], []byte("?")); len(source) > 0 {
+	if source, _, _ := bytes.Cut(r.getField(fieldCopySource), []byte("?")); len(source) > 0 {
 		entry.CopySource = []byte(removeCredentials(string(source)))
 	}
 	if r.response.content != nil {

@@ -23,7 +23,7 @@ const (
 // estimateMemory returns admission.RequestBytes, and more for a large head or response. The buffers of an earlier request count too, since r keeps them.
 // The arena counts twice, because decoding the head makes copies.
 func (r *request) estimateMemory() int64 {
-	pairCount := cap(r.headers) + cap(r.query) + cap(r.userMetadata) + cap(r.signedHeaders)
+	pairCount := cap(r.headers) + cap(r.query) + cap(r.userMetadata) + cap(r.fieldValues)/2
 	bufferBytes := 2*cap(r.arena) + pairBytes*pairCount + cap(r.response.values) + cap(r.response.document.text) + cap(r.logLine)
 	return admission.RequestBytes + int64(max(0, bufferBytes-includedBufferBytes))
 }

@@ -27,9 +27,8 @@ type message struct {
 	method, target []byte
 	contentLength  int64
 
-	headers       []pair // Names are in lower case.
-	fields        [fieldCount][]byte
-	presentFields fieldSet
+	headers []pair // Names are in lower case.
+	fieldTable
 	// sentTagLists holds If-Match and If-None-Match, and then those of a copy's source, before normalizeConditions.
 	sentTagLists      [2][2][]byte
 	userMetadata      []pair
@@ -37,18 +36,14 @@ type message struct {
 	rawPath, path     []byte
 	query             parameterList
 	name              object.Name
-	// signedHeaders is storage for the verification of a signature.
-	signedHeaders []pair
 	// arena is append-only during a request, so slices of it stay valid when it grows.
 	arena []byte
 }
 
 // reset keeps the storage of the slices.
 func (m *message) reset() {
-	*m = message{headers: m.headers[:0], userMetadata: m.userMetadata[:0], query: m.query[:0], signedHeaders: m.signedHeaders[:0], arena: m.arena[:0]}
+	*m = message{headers: m.headers[:0], fieldTable: fieldTable{fieldValues: m.fieldValues[:0]}, userMetadata: m.userMetadata[:0], query: m.query[:0], arena: m.arena[:0]}
 }
-
-func (m *message) hasField(id field) bool { return m.presentFields.contains(id) }
 
 // hasFraming reports whether a header delimits the body. Without one, a body would be taken for the next request.
 func (m *message) hasFraming() bool { return m.contentLength != 0 || m.hasField(fieldContentLength) }
@@ -56,10 +51,10 @@ func (m *message) hasFraming() bool { return m.contentLength != 0 || m.hasField(
 // getIdempotencyKey returns the client's request ID, which may be empty. The invocation ID of the AWS SDK for C++ is none:
 // forked processes send the same sequence of them, so a new write would be acknowledged as the retry of another.
 func (m *message) getIdempotencyKey() []byte {
-	if id := m.fields[fieldIdempotencyKey]; len(id) > 0 {
+	if id := m.getField(fieldIdempotencyKey); len(id) > 0 {
 		return id
 	}
-	if id := m.fields[fieldInvocationID]; len(id) > 0 && !m.hasUserAgent(cppSDKProduct) {
+	if id := m.getField(fieldInvocationID); len(id) > 0 && !m.hasUserAgent(cppSDKProduct) {
 		return id
 	}
 	return nil
@@ -112,13 +107,13 @@ func trimTrailingSpace(line []byte) []byte {
 }
 
 func (m *message) classifyHeader(name, value []byte) {
-	id, isField := fieldsByName[string(name)]
+	id, isField := findField(name)
 	switch {
 	case isField && len(value) == 0 && optionFields.contains(id):
 	case isField && m.hasField(id):
-		m.fields[id] = slices.Concat(m.fields[id], []byte(","), value)
+		m.setField(id, slices.Concat(m.getField(id), []byte(","), value))
 	case isField:
-		m.fields[id] = value
+		m.setField(id, value)
 		m.presentFields |= 1 << id
 	case !isAmzHeader(name):
 		if isConditionName(name) {
@@ -180,8 +175,8 @@ func (m *message) parseAbsoluteTarget(target []byte) (rawPath []byte, err error)
 	if len(authority) == 0 || bytes.IndexByte(authority, '@') >= 0 {
 		return nil, errInvalidURI
 	}
-	if !bytes.EqualFold(bytes.TrimSuffix(authority, defaultPort), bytes.TrimSuffix(m.fields[fieldHost], defaultPort)) {
-		m.fields[fieldHost] = authority
+	if !bytes.EqualFold(bytes.TrimSuffix(authority, defaultPort), bytes.TrimSuffix(m.getField(fieldHost), defaultPort)) {
+		m.setField(fieldHost, authority)
 		m.headers = slices.DeleteFunc(m.headers, func(header pair) bool { return string(header.Name) == fieldNames[fieldHost] })
 		if len(m.headers) == maxHeaderCount {
 			return nil, errTooManyHeaders
@@ -215,7 +210,7 @@ func (m *message) decodePercents(text []byte, plusIsSpace bool) ([]byte, error) 
 // resolveName finds the bucket and the key in the host and the path.
 func (m *message) resolveName(domain string) error {
 	path := string(m.path[1:])
-	if bucket := findHostBucket(m.fields[fieldHost], domain); len(bucket) > 0 {
+	if bucket := findHostBucket(m.getField(fieldHost), domain); len(bucket) > 0 {
 		m.name = object.Name{Bucket: strings.ToLower(string(bucket)), Key: path}
 	} else {
 		m.name.Bucket, m.name.Key, _ = strings.Cut(path, "/")

@@ -29,7 +29,7 @@ func isValidHeader(name, value []byte) bool {
 func collectStoredHeaders(m *message) ([]object.Header, error) {
 	var headers []object.Header
 	for id := fieldCacheControl; id <= fieldExpires; id++ {
-		value := m.fields[id]
+		value := m.getField(id)
 		if id == fieldContentEncoding && len(value) > 0 {
 			value = removeChunkedEncoding(value)
 		}
@@ -95,7 +95,7 @@ func addStoredHeaders(r *request, headers []object.Header) error {
 
 // parseChecksumAlgorithm returns the value of x-amz-checksum-algorithm, which may be empty.
 func parseChecksumAlgorithm(m *message) (string, error) {
-	algorithm := strings.ToUpper(string(m.fields[fieldChecksumAlgorithm]))
+	algorithm := strings.ToUpper(string(m.getField(fieldChecksumAlgorithm)))
 	if algorithm != "" && findChecksumKind(algorithm) == nil {
 		return "", newAlgorithmError(algorithm)
 	}

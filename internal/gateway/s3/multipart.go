@@ -101,7 +101,7 @@ func parseUploadChecksum(m *message) (object.Checksum, error) {
 		return object.Checksum{}, err
 	}
 	supportsComposite := algorithm != "" && algorithm != checksum.CRC64NVME
-	switch checksumType := strings.ToUpper(string(m.fields[fieldChecksumType])); {
+	switch checksumType := strings.ToUpper(string(m.getField(fieldChecksumType))); {
 	case checksumType == "", checksumType == "COMPOSITE" && supportsComposite:
 		return object.Checksum{Algorithm: algorithm, Composite: supportsComposite}, nil
 	case checksumType == "FULL_OBJECT" && checksum.SupportsFullObject(algorithm):
@@ -200,8 +200,8 @@ func completeUpload(r *request) (err error) {
 
 // formatLocation returns the absolute URL under which the client addressed the object.
 func formatLocation(r *request) string {
-	location := url.URL{Scheme: "http", Host: string(r.fields[fieldHost]), Path: string(r.path), RawPath: string(sigv4.AppendEncodedPath(nil, r.path))}
-	if r.peer.UsesTLS || bytes.EqualFold(r.fields[fieldForwardedProtocol], []byte("https")) {
+	location := url.URL{Scheme: "http", Host: string(r.getField(fieldHost)), Path: string(r.path), RawPath: string(sigv4.AppendEncodedPath(nil, r.path))}
+	if r.peer.UsesTLS || bytes.EqualFold(r.getField(fieldForwardedProtocol), []byte("https")) {
 		location.Scheme = "https"
 	}
 	return location.String()
@@ -211,7 +211,7 @@ func formatLocation(r *request) string {
 func parseExpectedObject(m *message, input *object.CompleteInput) error {
 	if m.hasField(fieldObjectSize) {
 		var ok bool
-		if input.ExpectedSize, ok = parseDecimal(m.fields[fieldObjectSize]); !ok {
+		if input.ExpectedSize, ok = parseDecimal(m.getField(fieldObjectSize)); !ok {
 			return newArgumentError("x-amz-mp-object-size must be a non-negative integer.")
 		}
 	}
@@ -219,9 +219,9 @@ func parseExpectedObject(m *message, input *object.CompleteInput) error {
 	if kind == nil {
 		return err
 	}
-	text, _, hasPartCount := bytes.Cut(m.fields[kind.field], []byte("-"))
+	text, _, hasPartCount := bytes.Cut(m.getField(kind.field), []byte("-"))
 	input.ExpectedChecksum, err = parseChecksum(m, kind, text)
-	input.ExpectedChecksum.Composite = hasPartCount || bytes.EqualFold(m.fields[fieldChecksumType], []byte("COMPOSITE"))
+	input.ExpectedChecksum.Composite = hasPartCount || bytes.EqualFold(m.getField(fieldChecksumType), []byte("COMPOSITE"))
 	return err
 }
 

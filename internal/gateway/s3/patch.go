@@ -19,11 +19,11 @@ var (
 
 // patchObject serves PATCH, which S3 does not have. The key's owner parses and applies the patch.
 func patchObject(r *request) error {
-	mediaType, _, _ := bytes.Cut(r.fields[fieldContentType], []byte(";"))
+	mediaType, _, _ := bytes.Cut(r.getField(fieldContentType), []byte(";"))
 	switch {
 	case !bytes.EqualFold(bytes.TrimSpace(mediaType), []byte(patchMediaType)):
 		return errPatchMediaType
-	case len(r.fields[fieldIdempotencyKey]) == 0:
+	case len(r.getField(fieldIdempotencyKey)) == 0:
 		return errPatchWithoutID
 	}
 	patch, err := readPatch(r)

@@ -48,6 +48,8 @@ type payloadState struct {
 	pipeline *hashPipeline
 	// md5Queue, if set, computes the MD5 in place of md5Hash.
 	md5Queue *md5batch.Queue
+	// isStreaming is set once md5Hash and sha256Hash have been reset for this body. Hashing a small body at once needs neither.
+	isStreaming bool
 	// contentHash is set by RequireSHA256.
 	contentHash hash.Hash
 
@@ -62,11 +64,6 @@ type payloadState struct {
 func openPayload(r *request, hasChecksum bool) (*payload, error) {
 	p := &r.payload
 	p.payloadState = payloadState{request: r, source: (*wireReader)(r), size: r.contentLength}
-	if p.md5Hash == nil {
-		p.md5Hash, p.sha256Hash = md5.New(), sha256.New()
-	}
-	p.md5Hash.Reset()
-	p.sha256Hash.Reset()
 	p.fingerprint.Reset()
 	if err := p.selectFormat(&r.message, &r.credentials.signer); err != nil {
 		return nil, err
@@ -77,7 +74,7 @@ func openPayload(r *request, hasChecksum bool) (*payload, error) {
 		}
 	}
 	if r.hasField(fieldContentMD5) {
-		if p.expectedMD5 = r.decodeBase64(r.fields[fieldContentMD5], md5.Size); p.expectedMD5 == nil {
+		if p.expectedMD5 = r.decodeBase64(r.getField(fieldContentMD5), md5.Size); p.expectedMD5 == nil {
 			return nil, newError(400, "InvalidDigest", "Content-MD5 is not the base64 encoding of 16 bytes.")
 		}
 	}
@@ -87,15 +84,27 @@ func openPayload(r *request, hasChecksum bool) (*payload, error) {
 	return p, nil
 }
 
+// startStreaming must precede the use of md5Hash and sha256Hash.
+func (p *payload) startStreaming() {
+	if p.isStreaming {
+		return
+	}
+	if p.isStreaming = true; p.md5Hash == nil {
+		p.md5Hash, p.sha256Hash = md5.New(), sha256.New()
+	}
+	p.md5Hash.Reset()
+	p.sha256Hash.Reset()
+}
+
 // applyDecodedLength is for a format without aws-chunked framing. It keeps such framing, and a short body, from being stored as content.
 func (p *payload) applyDecodedLength(m *message) error {
 	if !m.hasField(fieldDecodedLength) {
-		if p.size != 0 && hasChunkedEncoding(m.fields[fieldContentEncoding]) {
+		if p.size != 0 && hasChunkedEncoding(m.getField(fieldContentEncoding)) {
 			return newRequestError("Content-Encoding has aws-chunked, but x-amz-content-sha256 names no streaming format.")
 		}
 		return nil
 	}
-	decodedLength, isValid := parseDecimal(m.fields[fieldDecodedLength])
+	decodedLength, isValid := parseDecimal(m.getField(fieldDecodedLength))
 	if !isValid || p.size >= 0 && decodedLength != p.size {
 		return newRequestError("x-amz-decoded-content-length is not the body's length, but x-amz-content-sha256 names no streaming format.")
 	}
@@ -106,7 +115,7 @@ func (p *payload) applyDecodedLength(m *message) error {
 // selectFormat uses seed, which has no key unless the request is signed, to verify signed chunks.
 func (p *payload) selectFormat(m *message, seed *chunkSigner) (err error) {
 	var signer *chunkSigner
-	switch format := m.fields[fieldPayloadHash]; string(format) {
+	switch format := m.getField(fieldPayloadHash); string(format) {
 	case "", sigv4.UnsignedPayload:
 		return nil
 	case "STREAMING-UNSIGNED-PAYLOAD-TRAILER":
@@ -130,9 +139,10 @@ func (p *payload) selectFormat(m *message, seed *chunkSigner) (err error) {
 		return newRequestError("Signed chunks need a request with a signature.")
 	}
 	var ok bool
-	if p.size, ok = parseDecimal(m.fields[fieldDecodedLength]); !ok {
+	if p.size, ok = parseDecimal(m.getField(fieldDecodedLength)); !ok {
 		return errMissingLength
 	}
+	p.startStreaming()
 	p.chunks.reset(p.source, signer, p.sha256Hash, p.hasTrailer)
 	p.source = &p.chunks
 	return nil
@@ -147,17 +157,17 @@ func (p *payload) selectChecksum(m *message) (err error) {
 			return newRequestError("x-amz-trailer needs a payload format with a trailer, and no x-amz-checksum header.")
 		}
 		for index, kind := range checksumKinds {
-			if bytes.EqualFold(m.fields[fieldTrailer], []byte(fieldNames[kind.field])) {
+			if bytes.EqualFold(m.getField(fieldTrailer), []byte(fieldNames[kind.field])) {
 				p.checksumKind = &checksumKinds[index]
 			}
 		}
 		if p.checksumKind == nil {
-			return newAlgorithmError(strings.TrimPrefix(strings.ToLower(string(m.fields[fieldTrailer])), "x-amz-checksum-"))
+			return newAlgorithmError(strings.TrimPrefix(strings.ToLower(string(m.getField(fieldTrailer))), "x-amz-checksum-"))
 		}
 		p.chunks.trailerName = fieldNames[p.checksumKind.field]
 	} else if p.checksumKind == nil {
 		return nil
-	} else if p.expectedChecksum = m.decodeBase64(m.fields[p.checksumKind.field], p.checksumKind.size); p.expectedChecksum == nil {
+	} else if p.expectedChecksum = m.decodeBase64(m.getField(p.checksumKind.field), p.checksumKind.size); p.expectedChecksum == nil {
 		return newChecksumFormatError(p.checksumKind)
 	}
 	p.startChecksum(p.checksumKind)
@@ -209,6 +219,7 @@ func (p *payload) Read(data []byte) (int, error) {
 	if p.err != nil {
 		return 0, p.err
 	}
+	p.startStreaming()
 	var count int
 	var err error
 	if p.size >= 0 {
@@ -247,6 +258,8 @@ func (p *payload) ReadBuffered() ([]byte, error) {
 	}
 	if p.expectedMD5 == nil { // Nothing needs the MD5 before the body is stored, so it is computed with those of the whole batch.
 		p.md5Queue = &r.server.md5Queues[r.server.loops.GetLoopIndex()]
+	} else {
+		p.startStreaming()
 	}
 	if p.source == &p.chunks {
 		data = p.decodeReceived()
@@ -277,15 +290,22 @@ func (p *payload) decodeReceived() []byte {
 	return decoded.Bytes
 }
 
+// updateHashes takes the whole body, unless isStreaming is set.
 func (p *payload) updateHashes(data []byte) {
-	p.fingerprint.AddBytes(data)
+	if p.isStreaming {
+		p.fingerprint.AddBytes(data)
+	} else {
+		p.fingerprint.SetBytes(data)
+	}
 	if p.pipeline != nil {
 		p.pipeline.addBytes(data)
 	} else if p.md5Queue == nil {
 		p.md5Hash.Write(data)
 	}
-	if p.expectedSHA256 != nil {
+	if p.expectedSHA256 != nil && p.isStreaming {
 		p.sha256Hash.Write(data)
+	} else if p.expectedSHA256 != nil {
+		p.digest = sha256.Sum256(data)
 	}
 	if p.checksumHash != nil {
 		p.checksumHash.Write(data)
@@ -309,7 +329,10 @@ func (p *payload) verifyDigests() error {
 	if p.size >= 0 && p.size != object.UnknownSize && p.readCount != p.size {
 		return errIncompleteBody
 	}
-	if p.expectedSHA256 != nil && !bytes.Equal(p.sha256Hash.Sum(p.digest[:0]), p.expectedSHA256) {
+	if p.expectedSHA256 != nil && p.isStreaming {
+		p.sha256Hash.Sum(p.digest[:0])
+	}
+	if p.expectedSHA256 != nil && !bytes.Equal(p.digest[:], p.expectedSHA256) {
 		return errPayloadHash
 	}
 	if p.checksumHash != nil {
@@ -335,6 +358,7 @@ func (p *payload) GetDigests() ([md5.Size]byte, object.Checksum) {
 	if p.md5Queue != nil {
 		return p.md5Queue.GetDigest(&p.md5Job), result
 	}
+	p.startStreaming()
 	return [md5.Size]byte(p.md5Hash.Sum(p.digest[:0])), result
 }
 

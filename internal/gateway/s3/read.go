@@ -70,7 +70,7 @@ func readCurrentVersion(r *request, initialBytes int64) error {
 	if r.call.version = nil; r.call.err != nil {
 		return r.call.err
 	}
-	conditions := parseReadConditions(&r.fields, fieldIfMatch, r.startedAt)
+	conditions := parseReadConditions(&r.fieldTable, fieldIfMatch, r.startedAt)
 	if !conditions.IsMatched(version) {
 		if conditions.IfMatch != "" {
 			return errIfMatch
@@ -107,7 +107,7 @@ func readCurrentVersion(r *request, initialBytes int64) error {
 		text = strconv.AppendInt(append(text, '-'), selected.offset+selected.length-1, 10)
 		output.addAppended("Content-Range", strconv.AppendInt(append(text, '/'), version.Size, 10))
 	}
-	if bytes.EqualFold(r.fields[fieldChecksumMode], []byte("ENABLED")) {
+	if bytes.EqualFold(r.getField(fieldChecksumMode), []byte("ENABLED")) {
 		output.addSelectedChecksum(version, selected)
 	}
 	if output.contentLength = selected.length; selected.length == 0 || string(r.method) == http.MethodHead {
@@ -147,10 +147,10 @@ func selectRange(r *request, version *object.Object) (byteRange, error) {
 	if r.query.hasParameter("partNumber") {
 		return selectPart(r, version)
 	}
-	if !r.hasField(fieldRange) || (r.hasField(fieldIfRange) && !satisfiesIfRange(r.fields[fieldIfRange], version.ETag)) {
+	if !r.hasField(fieldRange) || (r.hasField(fieldIfRange) && !satisfiesIfRange(r.getField(fieldIfRange), version.ETag)) {
 		return byteRange{length: version.Size}, nil
 	}
-	return parseRange(r.fields[fieldRange], version.Size)
+	return parseRange(r.getField(fieldRange), version.Size)
 }
 
 // parseRange selects the whole object if header is malformed or has several ranges, as S3 does.

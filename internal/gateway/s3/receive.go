@@ -50,7 +50,7 @@ func (r *request) receiveBody(body *payload, maxBytes int64, tooLarge error) err
 	}
 	switch {
 	case body.size >= minPipelinedBytes:
-		body.pipeline = r.server.startPipeline(body.md5Hash)
+		body.startPipeline()
 		return nil
 	case body.size > smallBodyBytes:
 		return nil
@@ -63,7 +63,8 @@ func (r *request) receiveBody(body *payload, maxBytes int64, tooLarge error) err
 	if body.size = int64(len(r.received.data.GetBytes())); body.size > maxBytes {
 		return tooLarge
 	} else if body.size > smallBodyBytes {
-		body.size, body.pipeline = object.UnknownSize, r.server.startPipeline(body.md5Hash)
+		body.size = object.UnknownSize
+		body.startPipeline()
 	}
 	return nil
 }

@@ -25,6 +25,26 @@ type request struct {
 	response response
 	payload  payload
 	logLine  []byte
+	storage  requestStorage
+}
+
+// usualHeaderCount covers the request of an AWS SDK.
+const usualHeaderCount = 14
+
+// requestStorage is the initial memory of a request's slices. So a usual request is one block, which can be prefetched.
+type requestStorage struct {
+	responseHeaders [6]responseHeader
+	responseValues  [192]byte
+	fieldValues     [10][]byte
+	headers         [usualHeaderCount]pair
+	arena           [1024]byte
+}
+
+func (s *Server) newRequest() *request {
+	r := &request{server: s}
+	r.response.headers, r.response.values = r.storage.responseHeaders[:0], r.storage.responseValues[:0]
+	r.fieldValues, r.headers, r.arena = r.storage.fieldValues[:0], r.storage.headers[:0], r.storage.arena[:0]
+	return r
 }
 
 // requestState is zeroed between requests.
@@ -63,9 +83,9 @@ type requestState struct {
 }
 
 func (s *Server) acquireRequest(connection http1.DeadlineSetter, client *http1.Peer) *request {
-	r, _ := s.requestPool.Get().(*request)
+	r := s.requestPool.Get()
 	if r == nil {
-		r = &request{server: s}
+		r = s.newRequest()
 	}
 	r.response.reset()
 	r.peer, r.operation, r.api, r.startedAt = client, &s.operations[0], s.service.NewRequest(), time.Now()
@@ -161,7 +181,7 @@ func (r *request) finishResponse(err error) {
 }
 
 func (r *request) getWrite() object.Write {
-	conditions := object.Conditions{IfMatch: string(r.fields[fieldIfMatch]), IfNoneMatch: string(r.fields[fieldIfNoneMatch])}
+	conditions := object.Conditions{IfMatch: string(r.getField(fieldIfMatch)), IfNoneMatch: string(r.getField(fieldIfNoneMatch))}
 	sent := getSentConditions(r.sentTagLists[0], conditions.IfMatch, conditions.IfNoneMatch)
 	return object.Write{Name: r.name, Conditions: conditions, SentConditions: sent}
 }

@@ -132,7 +132,7 @@ func (o *operation) checkHeaders(m *message) error {
 	if m.unsupportedHeader != nil {
 		return newHeaderError(string(m.unsupportedHeader))
 	}
-	if err := checkStorageClass(m.fields[fieldStorageClass]); err != nil {
+	if err := checkStorageClass(m.getField(fieldStorageClass)); err != nil {
 		return err
 	}
 	for remaining := m.presentFields & guardedFields; remaining != 0; remaining &= remaining - 1 {
@@ -143,16 +143,16 @@ func (o *operation) checkHeaders(m *message) error {
 			}
 		}
 		// An empty condition is usually an unset variable. Ignoring it would make the request unconditional.
-		if len(m.fields[id]) == 0 && (o.permission == permitWrite || field(id) == fieldIfMatch) {
+		if len(m.getField(field(id))) == 0 && (o.permission == permitWrite || field(id) == fieldIfMatch) {
 			return newArgumentError("The header %s is empty.", fieldNames[id])
 		}
 	}
 	if o.permission == permitWrite && m.presentFields&writeConditionFields == writeConditionFields {
 		return newUnimplementedError("A write cannot have both If-Match and If-None-Match.").addDetail("Header", "If-Match,If-None-Match")
 	}
-	if max(len(m.fields[fieldIdempotencyKey]), len(m.fields[fieldInvocationID])) > maxIdempotencyKeyBytes {
+	if max(len(m.getField(fieldIdempotencyKey)), len(m.getField(fieldInvocationID))) > maxIdempotencyKeyBytes {
 		return newArgumentError("The request ID is longer than %d bytes.", maxIdempotencyKeyBytes)
 	}
-	m.sentTagLists = [2][2][]byte{{m.fields[fieldIfMatch], m.fields[fieldIfNoneMatch]}, {m.fields[fieldCopyIfMatch], m.fields[fieldCopyIfNoneMatch]}}
-	return normalizeConditions(&m.fields, m.presentFields, o.permission == permitWrite)
+	m.sentTagLists = [2][2][]byte{{m.getField(fieldIfMatch), m.getField(fieldIfNoneMatch)}, {m.getField(fieldCopyIfMatch), m.getField(fieldCopyIfNoneMatch)}}
+	return normalizeConditions(&m.fieldTable, o.permission == permitWrite)
 }

@@ -8,7 +8,6 @@ package s3
 
 import (
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +18,7 @@ import (
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/logging"
 	"tenure/internal/platform/md5batch"
+	"tenure/internal/platform/prefetch"
 	"tenure/internal/platform/sched"
 )
 
@@ -37,7 +37,7 @@ type Server struct {
 	loops         *eventloop.Pool
 	options       Options
 	logger        *slog.Logger
-	requestPool   sync.Pool
+	requestPool   prefetch.Pool[request]
 	md5Queues     [sched.MaxLoopCount]md5batch.Queue
 
 	requestCount atomic.Int64

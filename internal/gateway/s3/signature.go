@@ -26,19 +26,18 @@ func newAuthorizationError(format string, arguments ...any) error {
 	return newError(400, "AuthorizationHeaderMalformed", format, arguments...)
 }
 
-// verifySignature reports whether claim's signature is that of m under key. m.signedHeaders must be collected.
-func verifySignature(m *message, claim *authorization, key *sigv4.Key) bool {
-	canonical := sigv4.Request{Method: m.method, Query: buildCanonicalQuery(m), Headers: m.signedHeaders, PayloadHash: claim.payloadHash}
-	start := len(m.arena)
-	m.arena = sigv4.AppendEncodedPath(m.arena, m.path)
+// verifySignature reports whether claim's signature is that of m under key. signedHeaders is the result of appendSignedHeaders.
+func verifySignature(m *message, claim *authorization, signedHeaders []pair, key *sigv4.Key) bool {
+	canonical := sigv4.Request{Method: m.method, Query: buildCanonicalQuery(m), Headers: signedHeaders, PayloadHash: claim.payloadHash}
+	// Unlike the request's arena, the stack is in the processor's cache.
+	var pathStorage [256]byte
+	var textStorage [768]byte
 	// Some signers, such as curl, sign the path as transmitted instead of encoding it again.
-	paths := [...][]byte{m.arena[start:], m.rawPath}
+	paths := [...][]byte{sigv4.AppendEncodedPath(pathStorage[:0], m.path), m.rawPath}
 	for _, canonical.CollapsesTabs = range [...]bool{false, true} {
 		for _, canonical.Path = range paths {
-			start = len(m.arena)
-			m.arena = canonical.AppendCanonical(m.arena)
-			signature := key.SignRequest(claim.timestamp, m.arena[start:])
-			if m.arena = m.arena[:start]; subtle.ConstantTimeCompare(signature[:], claim.signature) == 1 {
+			signature := key.SignRequest(claim.timestamp, canonical.AppendCanonical(textStorage[:0]))
+			if subtle.ConstantTimeCompare(signature[:], claim.signature) == 1 {
 				return true
 			}
 		}
@@ -50,11 +49,11 @@ func verifySignature(m *message, claim *authorization, key *sigv4.Key) bool {
 func explainMismatch(m *message, claim *authorization) error {
 	cause := "Check the secret key, and that no proxy changes the path or a signed header."
 	index := slices.IndexFunc(m.headers, func(header pair) bool { return string(header.Name) == "x-forwarded-host" })
-	if index >= 0 && !bytes.Equal(m.headers[index].Value, m.fields[fieldHost]) {
+	if index >= 0 && !bytes.Equal(m.headers[index].Value, m.getField(fieldHost)) {
 		cause = fmt.Sprintf("A proxy has changed the Host header, which is signed, from %.100q. Configure it to keep that header.", m.headers[index].Value)
 	}
 	return newError(403, errSignatureMismatch.code, "The signature does not match the request, which arrived with the Host %.100q, the path %.200q and the signed headers %.200q. %s",
-		m.fields[fieldHost], m.rawPath, claim.signedHeaders, cause)
+		m.getField(fieldHost), m.rawPath, claim.signedHeaders, cause)
 }
 
 func checkAlgorithm(algorithm []byte) error {
@@ -71,7 +70,7 @@ func checkAlgorithm(algorithm []byte) error {
 }
 
 func parseAuthorizationHeader(m *message) (claim authorization, err error) {
-	algorithm, components, _ := bytes.Cut(m.fields[fieldAuthorization], []byte(" "))
+	algorithm, components, _ := bytes.Cut(m.getField(fieldAuthorization), []byte(" "))
 	if err := checkAlgorithm(algorithm); err != nil {
 		return claim, err
 	}
@@ -85,9 +84,9 @@ func parseAuthorizationHeader(m *message) (claim authorization, err error) {
 			claim.signature = value
 		}
 	}
-	claim.timestamp, claim.payloadHash = m.fields[fieldAmzDate], m.fields[fieldPayloadHash]
+	claim.timestamp, claim.payloadHash = m.getField(fieldAmzDate), m.getField(fieldPayloadHash)
 	if claim.timestamp == nil {
-		if date := parseDate(m.fields[fieldDate]); date != 0 {
+		if date := parseDate(m.getField(fieldDate)); date != 0 {
 			claim.timestamp = time.Unix(date, 0).UTC().AppendFormat(nil, sigv4.TimeFormat)
 		}
 	}
@@ -150,32 +149,39 @@ func (a *authorization) parseCredential(scopeSuffix string) (id, date, region []
 	return id, date, region, nil
 }
 
-// collectSignedHeaders selects the listed headers. The host and every x-amz header
+// appendSignedHeaders appends the listed headers. The host and every x-amz header
 // must be among them; otherwise the holder of a presigned URL could change its operation.
-func collectSignedHeaders(m *message, list []byte) error {
+func appendSignedHeaders(signed []pair, m *message, list []byte) ([]pair, error) {
 	var isSigned [maxHeaderCount]bool
-	var previous []byte
-	for name := range bytes.SplitSeq(list, []byte(";")) {
-		if bytes.Compare(previous, name) >= 0 {
-			return newAuthorizationError("SignedHeaders must be a sorted list of distinct names.")
+	var previous, name []byte
+	for hasMore := true; hasMore; previous = name {
+		if name, list, hasMore = cutByte(list, ';'); bytes.Compare(previous, name) >= 0 {
+			return nil, newAuthorizationError("SignedHeaders must be a sorted list of distinct names.")
 		}
-		previous = name
-		count := len(m.signedHeaders)
-		for index, header := range m.headers {
-			if bytes.Equal(header.Name, name) {
-				m.signedHeaders, isSigned[index] = append(m.signedHeaders, header), true
+		count := len(signed)
+		for index := range m.headers {
+			if header := &m.headers[index]; bytes.Equal(header.Name, name) {
+				signed, isSigned[index] = append(signed, *header), true
 			}
 		}
-		if len(m.signedHeaders) == count {
-			return newError(403, errSignatureMismatch.code, "The signed header %.100q is missing from the request.", name)
+		if len(signed) == count {
+			return nil, newError(403, errSignatureMismatch.code, "The signed header %.100q is missing from the request.", name)
 		}
 	}
-	for index, header := range m.headers {
-		if !isSigned[index] && (string(header.Name) == "host" || isAmzHeader(header.Name)) && string(header.Name) != fieldNames[fieldPayloadHash] {
-			return newError(403, "AccessDenied", "The header %.100q is present but not signed.", header.Name)
+	for index := range m.headers {
+		if name := m.headers[index].Name; !isSigned[index] && (string(name) == "host" || isAmzHeader(name)) && string(name) != fieldNames[fieldPayloadHash] {
+			return nil, newError(403, "AccessDenied", "The header %.100q is present but not signed.", name)
 		}
 	}
-	return nil
+	return signed, nil
+}
+
+// cutByte is bytes.Cut for a separator of one byte.
+func cutByte(text []byte, separator byte) (before, after []byte, isFound bool) {
+	if index := bytes.IndexByte(text, separator); index >= 0 {
+		return text[:index], text[index+1:], true
+	}
+	return text, nil, false
 }
 
 func buildCanonicalQuery(m *message) []byte {

@@ -34,7 +34,7 @@ func serveSTS(r *request) error {
 		ReceivedAt: r.startedAt,
 		Authenticate: func() error {
 			digest := sha256.Sum256(body) // Unlike S3, STS has the body's hash in the signature, and in no header.
-			r.fields[fieldPayloadHash] = hex.AppendEncode(nil, digest[:])
+			r.setField(fieldPayloadHash, hex.AppendEncode(nil, digest[:]))
 			return r.server.authenticator.authenticate(r)
 		},
 	})

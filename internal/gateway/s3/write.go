@@ -73,7 +73,7 @@ func copyObject(r *request) (err error) {
 	if input.ChecksumAlgorithm, err = parseChecksumAlgorithm(&r.message); err != nil {
 		return err
 	}
-	switch directive := r.fields[fieldMetadataDirective]; string(bytes.ToUpper(directive)) {
+	switch directive := r.getField(fieldMetadataDirective); string(bytes.ToUpper(directive)) {
 	case "", "COPY":
 		input.KeepSourceHeaders = true
 	case "REPLACE":
@@ -110,7 +110,7 @@ func (r *response) addCopyResult(root string, result object.WriteResult) {
 }
 
 func parseCopySource(r *request) (*object.CopySource, error) {
-	encoded, versionID, _ := strings.Cut(string(r.fields[fieldCopySource]), "?versionId=")
+	encoded, versionID, _ := strings.Cut(string(r.getField(fieldCopySource)), "?versionId=")
 	if err := checkVersionID(versionID); err != nil {
 		return nil, err
 	}
@@ -121,14 +121,14 @@ func parseCopySource(r *request) (*object.CopySource, error) {
 	if err != nil || source.Bucket == "" || validateKey(source.Key) != nil {
 		return nil, newArgumentError("x-amz-copy-source must be a percent-encoded <bucket>/<key>.")
 	}
-	source.Conditions = parseReadConditions(&r.fields, fieldCopyIfMatch, r.startedAt)
-	source.SentIfModifiedSince = parseDate(r.fields[fieldCopyIfModifiedSince])
+	source.Conditions = parseReadConditions(&r.fieldTable, fieldCopyIfMatch, r.startedAt)
+	source.SentIfModifiedSince = parseDate(r.getField(fieldCopyIfModifiedSince))
 	source.SentConditions = getSentConditions(r.sentTagLists[1], source.Conditions.IfMatch, source.Conditions.IfNoneMatch)
 	if literalPath, _ := url.PathUnescape(encoded); literalPath != path {
 		_, source.Format1Key, _ = strings.Cut(strings.TrimPrefix(literalPath, "/"), "/")
 	}
 	if r.hasField(fieldCopyRange) {
-		specification, hasUnit := cutPrefixFold(r.fields[fieldCopyRange], rangeUnit)
+		specification, hasUnit := cutPrefixFold(r.getField(fieldCopyRange), rangeUnit)
 		firstText, lastText, _ := bytes.Cut(specification, []byte("-"))
 		first, hasFirst := parseDecimal(firstText)
 		last, hasLast := parseDecimal(lastText)
