@@ -102,7 +102,7 @@ func (g *Gateway) recycleWrite(write *pendingWrite) {
 // beginWrite stamps a request with its ID and the cluster time of its arrival (R16), and admits it. The caller must
 // release the write's permit. bodyBytes is the size of the body that the request has sent or will send.
 func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operation, scope requestScope, bodyBytes int64) (*pendingWrite, error) {
-	write := g.pendingWrites.Get().(*pendingWrite)
+	write := g.pendingWrites.GetOrNew()
 	*write = pendingWrite{name: input.Name, mayBeRetry: input.IdempotencyKey != "", denial: input.Denial, Write: metadatarpc.Write{
 		Operation: operation, AccessKeyID: input.AccessKeyID, Administrator: input.Administrator, Conditions: input.Conditions,
 	}}

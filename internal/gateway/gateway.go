@@ -5,7 +5,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -13,6 +12,7 @@ import (
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/platform/flow"
+	"tenure/internal/platform/prefetch"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -105,15 +105,15 @@ type Gateway struct {
 	replaceMemory *sched.Semaphore
 	// pendingWrites and pendingLookups recycle what would otherwise be half of a gateway's garbage. They are
 	// not global, because a simulated crash unwinds a task while the dead gateway still refers to its permit.
-	pendingWrites, pendingLookups sync.Pool
-	readerID                      metadatarpc.ReaderID
+	pendingWrites  prefetch.Pool[pendingWrite]
+	pendingLookups prefetch.Pool[pendingLookup]
+	readerID       metadatarpc.ReaderID
 }
 
 // New returns a Gateway.
 func New(dependencies Dependencies, options Options) *Gateway {
 	runtime := dependencies.Endpoint.Runtime
 	return &Gateway{
-		pendingWrites: sync.Pool{New: func() any { return new(pendingWrite) }}, pendingLookups: sync.Pool{New: func() any { return new(pendingLookup) }},
 		buckets: dependencies.Buckets, endpoint: dependencies.Endpoint, watcher: dependencies.Watcher,
 		data: dependencies.Data, router: metadataclient.NewRouter(dependencies.Endpoint, dependencies.Watcher), options: options,
 		contention: contentionTable{runtime: runtime, options: &options}, replaceMemory: sched.NewSemaphore(runtime, options.MaxReplaceBytes),

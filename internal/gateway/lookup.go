@@ -8,6 +8,7 @@ import (
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/platform/flow"
+	"tenure/internal/platform/prefetch"
 	"tenure/internal/platform/sched"
 )
 
@@ -49,7 +50,7 @@ func (g *Gateway) StartLookup(input object.LookupInput, receiver sched.Receiver[
 }
 
 func (g *Gateway) newLookup(input *object.LookupInput, receiver sched.Receiver[*object.Object]) *pendingLookup {
-	lookup := g.pendingLookups.Get().(*pendingLookup)
+	lookup := g.pendingLookups.GetOrNew()
 	lookup.gateway, lookup.name, lookup.deadline, lookup.receiver = g, input.Name, g.getRequestDeadline(), receiver
 	lookup.request.Lookup, lookup.request.Client, lookup.request.Authorization = &lookup.Lookup, input.Client, input.Authorization
 	if lookup.IncludeWriter = input.IncludeWriter; !input.IncludeWriter {
@@ -70,6 +71,9 @@ func (l *pendingLookup) sendRequest() {
 	}
 	g.router.Start(g.watcher.GetMap().GetShardID(bucket.ID, l.name.Key), &l.request, l.deadline, l)
 }
+
+// LoadState implements prefetch.Chain.
+func (l *pendingLookup) LoadState(depth int) { prefetch.LoadLink(l, &l.receiver, depth) }
 
 // HandleResult takes the owner's reply.
 func (l *pendingLookup) HandleResult(reply *metadatarpc.Reply, err error) {

@@ -5,6 +5,7 @@ import (
 
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
+	"tenure/internal/platform/prefetch"
 	"tenure/internal/platform/sched"
 )
 
@@ -48,6 +49,8 @@ func (g *Gateway) StartPut(input *object.PutInput, receiver sched.Receiver[objec
 // storingPut is a put that waits for its append.
 type storingPut pendingWrite
 
+func (s *storingPut) LoadState(depth int) { prefetch.LoadLink(s, &s.receiver, depth) }
+
 func (s *storingPut) HandleResult(piece object.Piece, err error) {
 	write := (*pendingWrite)(s)
 	g, input := write.gateway, write.input
@@ -79,6 +82,8 @@ func (write *pendingWrite) startCommit(storeErr error) {
 
 // committingPut is a put that waits for its owner.
 type committingPut pendingWrite
+
+func (c *committingPut) LoadState(depth int) { prefetch.LoadLink(c, &c.receiver, depth) }
 
 func (c *committingPut) HandleResult(reply *metadatarpc.Reply, err error) {
 	write := (*pendingWrite)(c)

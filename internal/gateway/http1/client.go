@@ -6,6 +6,7 @@ import (
 
 	"tenure/internal/object"
 	"tenure/internal/platform/eventloop"
+	"tenure/internal/platform/prefetch"
 )
 
 // TCP does not distinguish a client that has left from one that has only closed its sending side. So after a hang-up,
@@ -31,6 +32,9 @@ type Client struct {
 func (c *Client) Start(connection *Connection, startedAt time.Time, memory object.MemoryHolder) {
 	c.MemoryHolder, c.socket, c.startedAt = memory, connection.socket, startedAt
 }
+
+// LoadSocket prefetches the state of the client's socket.
+func (c *Client) LoadSocket() { prefetch.LoadValue(c.socket) }
 
 // IsGone implements object.Client.
 func (c *Client) IsGone() bool {

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"tenure/internal/object"
+	"tenure/internal/platform/prefetch"
 	"tenure/internal/platform/sched"
 )
 
@@ -28,6 +29,18 @@ type (
 	putReceiver    request
 	lookupReceiver request
 )
+
+func (p *putReceiver) LoadState(depth int)    { (*request)(p).loadState(depth) }
+func (l *lookupReceiver) LoadState(depth int) { (*request)(l).loadState(depth) }
+
+func (r *request) loadState(depth int) {
+	if depth == 0 {
+		prefetch.LoadValue(r)
+	} else {
+		prefetch.LoadValue(r.connection)
+		r.client.LoadSocket()
+	}
+}
 
 func (p *putReceiver) HandleResult(result object.WriteResult, err error) {
 	p.call.put = result

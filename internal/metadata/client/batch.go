@@ -8,6 +8,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/platform/prefetch"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -190,6 +191,11 @@ func (g *callGroup) detachCall(batch *ownerBatch, call startedCall) *batchedResu
 func (g *callGroup) finishBatch(batch *ownerBatch) bool {
 	if !batch.pending.IsDone() {
 		return false
+	}
+	for depth := range prefetch.MaxDepth {
+		for index := range batch.calls {
+			prefetch.LoadChain(batch.calls[index].receiver, depth)
+		}
 	}
 	replies, err := batch.takeReplies(len(batch.calls) + len(batch.results))
 	for index, call := range batch.calls {

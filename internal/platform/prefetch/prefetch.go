@@ -29,5 +29,38 @@ func (p *Pool[Value]) Get() *Value {
 	return value
 }
 
+// GetOrNew returns a zero Value if the pool is empty.
+func (p *Pool[Value]) GetOrNew() *Value {
+	if value := p.Get(); value != nil {
+		return value
+	}
+	return new(Value)
+}
+
 // Put adds value to the pool.
 func (p *Pool[Value]) Put(value *Value) { p.values.Put(value) }
+
+// MaxDepth is the length of the longest Chain.
+const MaxDepth = 3
+
+// Chain is an object that refers to further state of its request. A batch loads one depth of all its requests before the next, so it waits for no single miss.
+type Chain interface {
+	// LoadState starts to load the object itself at depth 0. At any other, it passes depth-1 to the object that it refers to.
+	LoadState(depth int)
+}
+
+// LoadChain calls LoadState if value is a Chain.
+func LoadChain(value any, depth int) {
+	if chain, isChain := value.(Chain); isChain {
+		chain.LoadState(depth)
+	}
+}
+
+// LoadLink implements Chain for value, which refers to *next.
+func LoadLink[Value, Next any](value *Value, next *Next, depth int) {
+	if depth == 0 {
+		LoadValue(value)
+	} else {
+		LoadChain(*next, depth-1)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/prefetch"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 )
@@ -77,6 +78,11 @@ func (g *writeGroup) deliverResults() {
 		g.flushIfRequested()
 	}
 	g.flushIfRequested()
+	for depth := range 2 { // The receivers use no connection yet.
+		for index := range g.writes {
+			prefetch.LoadChain(g.writes[index].receiver, depth)
+		}
+	}
 	var weight int64
 	for index := range g.writes {
 		if write := &g.writes[index]; write.receiver != nil {
