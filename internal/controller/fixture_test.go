@@ -138,7 +138,7 @@ func (c *cluster) startProcess(name string) (*simulator.Process, clustermap.Node
 		return process, node, mapstore.NewFollowingWatcher(c.t.Context(), process.GetEndpoint(), node.GetPeer(), store, mapstore.GetDefaultOptions(), logger), logger
 	}
 	watcher := mapstore.NewWatcher(c.t.Context(), process, store, mapstore.GetDefaultOptions(), logger)
-	mapstore.ServeFollowers(process.GetEndpoint(), watcher, store)
+	mapstore.ServeFollowers(c.t.Context(), process.GetEndpoint(), watcher, store)
 	return process, node, watcher, logger
 }
 

@@ -107,6 +107,14 @@ func (d *Directory) GetPlacement() (latest *placement.Placement, isCommitted boo
 	return current.Placement, !current.isConfigured
 }
 
+// GetLayoutVersion returns the version of the latest known layout, or 0 if that may never have been committed.
+func (d *Directory) GetLayoutVersion() uint64 {
+	if current := d.routing.Load(); !current.isConfigured {
+		return current.Version
+	}
+	return 0
+}
+
 // IsLayoutConfirmed reports whether the known layout is of the history that the backend servers continue (R32).
 func (d *Directory) IsLayoutConfirmed() bool { return d.isConfirmed.Load() && !d.IsUnknownToOthers() }
 

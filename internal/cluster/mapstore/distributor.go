@@ -1,6 +1,7 @@
 package mapstore
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -8,6 +9,12 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
+)
+
+// The maps of a failover are pushed at once. A rebalance makes dozens a second, and after maxPushBurst those of pushInterval share a push.
+const (
+	pushInterval = 200 * time.Millisecond
+	maxPushBurst = 8
 )
 
 // distributor passes the maps of a metadata server on to its followers.
@@ -26,12 +33,23 @@ type subscription struct {
 	expiresAt   time.Duration
 }
 
-// ServeFollowers gives following watchers the maps of watcher, and executes their relayed reads on store.
-func ServeFollowers(endpoint rpc.Endpoint, watcher *Watcher, store backend.Backend) {
+// ServeFollowers gives following watchers the maps of watcher, and executes their relayed reads on store, until ctx is canceled.
+func ServeFollowers(ctx context.Context, endpoint rpc.Endpoint, watcher *Watcher, store backend.Backend) {
 	d := &distributor{watcher: watcher, endpoint: endpoint}
 	relayRead.Handle(endpoint, func(request *readRequest) (*readReply, error) { return executeRead(store, request) })
 	followMaps.Handle(endpoint, d.handleFollow)
-	watcher.Subscribe(d.pushMap)
+	changed := endpoint.Runtime.NewSignal()
+	watcher.Subscribe(changed.Notify)
+	endpoint.Runtime.Go(func() {
+		for nextPushAt := -maxPushBurst * pushInterval; ctx.Err() == nil; {
+			if changed.Wait(refreshTimeout) && d.pushMap() {
+				now := endpoint.Runtime.Now()
+				if nextPushAt = max(nextPushAt, now-maxPushBurst*pushInterval) + pushInterval; nextPushAt > now {
+					endpoint.Runtime.Sleep(nextPushAt - now)
+				}
+			}
+		}
+	})
 }
 
 func (d *distributor) handleFollow(request *followRequest) (*followReply, error) {
@@ -46,10 +64,15 @@ func (d *distributor) handleFollow(request *followRequest) (*followReply, error)
 	update, peer := w.history.Load().buildUpdate(request.KnownVersion), request.Follower.GetPeer()
 	d.subscriptions = slices.DeleteFunc(d.subscriptions, func(listed subscription) bool { return listed.follower == peer })
 	d.subscriptions = append(d.subscriptions, subscription{follower: peer, sentVersion: update.Position.Version, expiresAt: w.runtime.Now() + w.options.PollInterval})
-	return &followReply{Update: update, ReadAge: max(0, arrivedAt-readAt)}, nil
+	reply := &followReply{Update: update, ReadAge: max(0, arrivedAt-readAt)}
+	if w.options.Layouts != nil {
+		reply.LayoutVersion = w.options.Layouts.GetLayoutVersion()
+	}
+	return reply, nil
 }
 
-func (d *distributor) pushMap() {
+// pushMap returns false if every follower has the newest map.
+func (d *distributor) pushMap() (hasPushed bool) {
 	now := d.endpoint.Runtime.Now()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -58,9 +81,10 @@ func (d *distributor) pushMap() {
 	for index := range d.subscriptions {
 		if listed := &d.subscriptions[index]; listed.sentVersion < history.position.Version {
 			pushMaps.Send(d.endpoint, listed.follower, followTimeout, new(history.buildUpdate(listed.sentVersion)), func(*rpc.Empty, error) {})
-			listed.sentVersion = history.position.Version
+			listed.sentVersion, hasPushed = history.position.Version, true
 		}
 	}
+	return hasPushed
 }
 
 // maxHistoryLength limits deltaHistory.deltas. A follower that is further behind reads the backend.

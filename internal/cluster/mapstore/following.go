@@ -103,6 +103,9 @@ func (f *follower) callSource(current *clustermap.Map, awaited clustermap.Versio
 	if err != nil {
 		return err
 	}
+	if layouts := w.options.Layouts; layouts != nil && layouts.GetLayoutVersion() < reply.LayoutVersion {
+		layouts.RequestLayoutFromNextServer()
+	}
 	// The source had a map at least as new as every one that was published ReadAge before the request arrived, and so before sentAt.
 	w.recordFreshness(sentAt - reply.ReadAge)
 	if reply.ReadAge > w.options.PollInterval*3/2 || reply.Update.Position.Version < max(awaited, current.Version) {

@@ -30,6 +30,8 @@ type followReply struct {
 	Update mapUpdate
 	// ReadAge is the time from the start of the sender's latest read of the backend to the arrival of the request, or 0 if that is negative.
 	ReadAge time.Duration
+	// LayoutVersion is that of the backend, or 0.
+	LayoutVersion uint64
 }
 
 // mapUpdate has the deltas that lead to the published map at Position, if the sender has them and the receiver needs any.

@@ -104,9 +104,9 @@ func (z *Recovery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *followReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Update"
-	o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x64, 0x61, 0x74, 0x65)
+	o = append(o, 0x83, 0xa6, 0x55, 0x70, 0x64, 0x61, 0x74, 0x65)
 	// map header, size 2
 	// string "Position"
 	o = append(o, 0x82, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
@@ -125,6 +125,9 @@ func (z *followReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "ReadAge"
 	o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x64, 0x41, 0x67, 0x65)
 	o = msgp.AppendDuration(o, z.ReadAge)
+	// string "LayoutVersion"
+	o = append(o, 0xad, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.LayoutVersion)
 	return
 }
 
@@ -187,6 +190,12 @@ func (z *followReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ReadAge")
 				return
 			}
+		case "LayoutVersion":
+			z.LayoutVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LayoutVersion")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -201,7 +210,7 @@ func (z *followReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *followReply) Msgsize() (s int) {
-	s = 1 + 7 + 1 + 9 + z.Update.Position.Msgsize() + 7 + z.Update.Deltas.Msgsize() + 8 + msgp.DurationSize
+	s = 1 + 7 + 1 + 9 + z.Update.Position.Msgsize() + 7 + z.Update.Deltas.Msgsize() + 8 + msgp.DurationSize + 14 + msgp.Uint64Size
 	return
 }
 

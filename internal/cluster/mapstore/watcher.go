@@ -40,8 +40,18 @@ type Options struct {
 	Exit func(reason error)
 	// CheckFirstMap, if set, must succeed before the Watcher has any map. It may block.
 	CheckFirstMap func(loaded *clustermap.Map) error
+	// Layouts may be nil. A follower makes too few calls to the backend to notice a new layout, so its source tells it of one.
+	Layouts LayoutDirectory
+	// BaseMap, if set, is a published map. The first read fetches only what follows it, and the Watchers of one simulation share its memory.
+	BaseMap *clustermap.Map
 	// PrepareMap, if set, runs before next, from the backend, replaces known. It may block for a bounded time, and must not wait for a map.
 	PrepareMap func(known, next *clustermap.Map)
+}
+
+// LayoutDirectory is the part of a backend client that knows the layout of the backend.
+type LayoutDirectory interface {
+	GetLayoutVersion() uint64
+	RequestLayoutFromNextServer()
 }
 
 // GetDefaultOptions returns the default Options.
@@ -146,7 +156,7 @@ func (w *Watcher) readNewestMap() {
 	w.startedCount++
 	w.mutex.Unlock()
 	known, startedAt := w.GetMap(), w.runtime.Now()
-	loaded, deltas, err := loadMapWithDeltas(w.runtime, w.store, known)
+	loaded, deltas, err := loadMapWithDeltas(w.runtime, w.store, cmp.Or(known, w.options.BaseMap))
 	if err == nil && known == nil && w.options.CheckFirstMap != nil {
 		if err := w.options.CheckFirstMap(loaded); err != nil {
 			w.finishRead(nil, err)

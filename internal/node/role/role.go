@@ -110,7 +110,9 @@ func StartFollower(ctx context.Context, environment Environment, options Options
 }
 
 func getWatcherOptions(environment Environment, options Options) mapstore.Options {
-	options.Watcher.Exit = environment.Exit
+	if options.Watcher.Exit = environment.Exit; environment.BackendClient != nil {
+		options.Watcher.Layouts = environment.BackendClient.GetDirectory()
+	}
 	return options.Watcher
 }
 
@@ -156,7 +158,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 		environment.BackendClient.GetDirectory().ServeHints()
 	}
 	identity.ServeWatcher(environment.Endpoint, started.Watcher)
-	mapstore.ServeFollowers(environment.Endpoint, started.Watcher, environment.Backend)
+	mapstore.ServeFollowers(ctx, environment.Endpoint, started.Watcher, environment.Backend)
 	var recordChange func()
 	if environment.BackendClient != nil {
 		publisher := startPublisher(ctx, environment, started.Watcher, &server, options)
