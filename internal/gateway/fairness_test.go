@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/object"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/storage/storagetest"
 )
 
@@ -117,16 +116,12 @@ func TestDownloadsAreSharedBetweenAccessKeys(t *testing.T) {
 }
 
 func TestOneDownloadGetsItsAccessKeysShare(t *testing.T) {
-	var violation error
 	runStorageFixture(t, 1, func(f *storageFixture) {
 		require.Equal(t, 6, f.uploadConcurrently(6, 8*mebibyte).succeededCount)
 		f.limitReadRate(0)
 		rates := f.measureTransfers(append(slices.Repeat([]string{"heavy"}, 60), "light"), f.downloadFirstObjects)
-		if share := rates["light"] / (rates["light"] + rates["heavy"]); share < 0.4 {
-			violation = fmt.Errorf("the access key with one download got %.0f%% of the bandwidth", 100*share)
-		}
+		require.GreaterOrEqual(t, rates["light"], 0.4*(rates["light"]+rates["heavy"]))
 	})
-	knownissue.Check(t, 509, violation)
 }
 
 func TestUploadsAreSharedBetweenAccessKeys(t *testing.T) {

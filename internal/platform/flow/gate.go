@@ -246,7 +246,7 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 	defer g.mutex.Unlock()
 	g.inFlightCost -= permit.Cost
 	if permit.IsTransferStep {
-		g.steps.inFlightCost -= permit.Cost
+		g.steps.inFlightCost, g.steps.inFlightCount = g.steps.inFlightCost-permit.Cost, g.steps.inFlightCount-1
 	}
 	if permit.isResumed {
 		g.resumedCost -= permit.Cost

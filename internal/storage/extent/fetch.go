@@ -134,7 +134,10 @@ func (f *fetch) startRound(replicas *replicaServers, now time.Duration) {
 			f.serverCount++
 		}
 	}
-	slices.SortStableFunc(f.servers[:f.serverCount], func(left, right *peer) int { return cmp.Compare(left.getRank(now), right.getRank(now)) })
+	slices.SortStableFunc(f.servers[:f.serverCount], func(left, right *peer) int {
+		// With a random choice, nearly all reads in flight would queue at one server, while the others idle.
+		return cmp.Or(cmp.Compare(left.getRank(now), right.getRank(now)), cmp.Compare(left.pendingReadCount.Load(), right.pendingReadCount.Load()))
+	})
 	if f.serverCount > 0 && !f.servers[0].health.IsReachable() {
 		r.outageUntil.Store(int64(now + r.options.OperationTimeout))
 	}
@@ -177,6 +180,7 @@ func (f *fetch) callNextReplicaAndUnlock(now time.Duration) {
 	f.startAttempt(started, f, f.calls[index:], f.servers[index:index+1], now)
 	started.callTimeout = min(r.latencies[f.getLane()].getCallTimeout(r.options), max(f.deadline.expiry-now, minStallDuration))
 	f.pendingCount++
+	f.servers[index].pendingReadCount.Add(1)
 	f.mutex.Unlock()
 	if r.readCount.Add(1); index > 0 {
 		r.retryCount.Add(1)
@@ -196,6 +200,7 @@ func (f *fetch) handleResult(ended *call, _ bool, err error) { f.receiveReply(en
 
 func (f *fetch) receiveReply(ended *call, reply *storagerpc.ReadReply, err error) {
 	ended.releasePermit(err)
+	ended.server.pendingReadCount.Add(-1)
 	hasPermitWaiters := err == nil && reply.HasPermitWaiters
 	records, err := verifyReadReply(&f.request, reply, err)
 	now := f.reader.runtime.Now()

@@ -53,6 +53,8 @@ type peer struct {
 	// slowUntil and failingUntil are values of Runtime.Now.
 	slowUntil, failingUntil atomic.Int64
 	overdueCount            atomic.Int32
+	// pendingReadCount is the number of this client's reads that the server has yet to answer.
+	pendingReadCount atomic.Int32
 	// See permitClient.getExemption.
 	appendExemptUntil, readExemptUntil atomic.Int64
 
