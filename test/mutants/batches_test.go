@@ -1,0 +1,10 @@
+package mutants
+
+func init() {
+	registerMutants(
+		newMutant(5, "a request gets the reply to the first request of its batch", "metadata/client/batch.go",
+			"call.receiver.HandleResult(replies[index], nil)", "call.receiver.HandleResult(replies[0], nil)"),
+		newMutant(15, "a put in a batch does not consult a deleted bucket", "gateway/put.go", " || len(write.deletedBuckets) > 0", "").
+			setTest(gatewayPackage, "TestOutcomesOutlastTheirBucket"),
+	)
+}
