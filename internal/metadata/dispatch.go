@@ -32,8 +32,9 @@ type inboundCall struct {
 	batch   *inboundBatch
 	// batchIndex is the call's index in batch.
 	batchIndex int
-	// waiter is the method value of finish, which a reused call keeps.
-	waiter commitlog.Waiter
+	// A reused call keeps waiter, the method value of finish, and the storage of a lookup's indexKey.
+	waiter   commitlog.Waiter
+	indexKey []byte
 	// keyHash selects the shard, except for a page read.
 	keyHash  uint64
 	reserved reservation
@@ -192,13 +193,17 @@ func (c *inboundCall) dispatchLookup() {
 		return
 	}
 	target.countRequest(&c.owner.counters.reads, c.request)
-	indexKey := appendObjectKey(make([]byte, 0, bucketPrefixBytes+len(c.request.Key)), c.request.Bucket, c.request.Key)
-	if value, found, ready := target.index.TryGet(indexKey); ready {
+	c.indexKey = appendObjectKey(c.indexKey[:0], c.request.Bucket, c.request.Key)
+	if value, found, ready := target.index.TryGet(c.indexKey); ready {
 		c.confirmLookup(target, current, value, found)
-		return
+	} else {
+		c.readEntry(target, current)
 	}
+}
+
+func (c *inboundCall) readEntry(target *shard, current *clustermap.Map) {
 	c.runBlocking(func() {
-		value, found, err := target.index.Get(indexKey)
+		value, found, err := target.index.Get(c.indexKey)
 		if err != nil {
 			c.finish(err)
 			return

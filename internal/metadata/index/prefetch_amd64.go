@@ -1,0 +1,6 @@
+package index
+
+import "unsafe"
+
+//go:noescape
+func prefetchLine(address unsafe.Pointer)
