@@ -2,11 +2,9 @@ package metadata
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
-	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
@@ -17,8 +15,6 @@ import (
 const (
 	// maxBlockedTime is how long a call that waits for a backend read, or for its key's turn, may delay the reply to its batch.
 	maxBlockedTime = 30 * time.Millisecond
-	// prefetchCount is the number of requests whose index lookups are prefetched together.
-	prefetchCount = 32
 	// maxPooledCallCount limits the calls that a batch keeps for its next use.
 	maxPooledCallCount = 256
 )
@@ -51,9 +47,8 @@ type inboundBatch struct {
 	runtime   sched.Runtime
 	responder rpc.Responder
 	// message.Requests points into slots.
-	message    metadatarpc.Batch
-	slots      []*batchSlot
-	keyScratch []byte
+	message metadatarpc.Batch
+	slots   []*batchSlot
 
 	mutex sync.Mutex
 	// reply.Replies has nil for each call without an answer.
@@ -77,31 +72,11 @@ func (s *Server) handleBatch(message []byte, attachment *buffer.Buffer, responde
 	slots := b.slots[:len(b.message.Requests)]
 	b.runtime, b.responder, b.pendingCount = s.Endpoint.Runtime, responder, len(slots)+1
 	b.reply.Replies = append(b.reply.Replies[:0], make([]*metadatarpc.Reply, len(slots))...)
-	for group := range slices.Chunk(slots, prefetchCount) {
-		if current := s.owner.Load(); current != nil && len(slots) > 1 {
-			for _, slot := range group {
-				b.prefetchEntries(current, &slot.request)
-			}
-		}
-		for _, slot := range group {
-			s.startCall(&slot.call)
-		}
+	for _, slot := range slots {
+		s.startCall(&slot.call)
 	}
 	b.mutex.Lock()
 	b.countAnswersAndUnlock(1)
-}
-
-// prefetchEntries lets the cache misses of request's index lookups overlap with those of the next requests.
-func (b *inboundBatch) prefetchEntries(current *owner, request *metadatarpc.Request) {
-	target := current.findShardByHash(clustermap.HashKey(request.Bucket, request.Key))
-	if target == nil || target.getState() != stateServing {
-		return
-	}
-	b.keyScratch = appendObjectKey(b.keyScratch[:0], request.Bucket, request.Key)
-	if target.index.Prefetch(b.keyScratch); request.Write != nil {
-		b.keyScratch = appendOutcomeKey(b.keyScratch[:0], request.Write.Object.Creator.ID)
-		target.index.Prefetch(b.keyScratch)
-	}
 }
 
 func (b *inboundBatch) decode(message []byte) error {

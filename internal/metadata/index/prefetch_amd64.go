@@ -1,6 +1,0 @@
-package index
-
-import "unsafe"
-
-//go:noescape
-func prefetchLine(address unsafe.Pointer)
