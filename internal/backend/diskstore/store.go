@@ -218,6 +218,11 @@ func (s *Store) ReadCached(class backend.Class, key []byte) *buffer.Buffer {
 	return s.logs[class].ReadCached(key)
 }
 
+// ReadCachedRange implements localstore.Store.
+func (s *Store) ReadCachedRange(class backend.Class, key []byte, checksum uint64, selected backend.GetOptions) *buffer.Buffer {
+	return s.logs[class].ReadCachedRange(key, checksum, selected)
+}
+
 // ReadUncached implements localstore.Store.
 func (s *Store) ReadUncached(class backend.Class, key []byte) (*buffer.Buffer, error) {
 	return s.logs[class].ReadUncached(key)

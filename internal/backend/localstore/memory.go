@@ -198,6 +198,15 @@ func (s *memoryStore) ReadUncached(class backend.Class, key []byte) (*buffer.Buf
 
 func (*memoryStore) ScrubMetadata() {}
 
+func (s *memoryStore) ReadCachedRange(class backend.Class, key []byte, checksum uint64, selected backend.GetOptions) *buffer.Buffer {
+	value := s.ReadCached(class, key)
+	defer value.Release()
+	if value == nil || backendrpc.ComputeChecksum(value.Bytes) != checksum {
+		return nil
+	}
+	return buffer.Clone(selected.ClipValue(value.Bytes))
+}
+
 // ReadCached finds only the values of even length, so that tests take both paths of a read.
 func (s *memoryStore) ReadCached(class backend.Class, key []byte) *buffer.Buffer {
 	if value, err := s.Read(class, key); err == nil && len(value.Bytes)%2 == 0 {

@@ -49,6 +49,8 @@ type Store interface {
 	Reader
 	// ReadCached is Read if that succeeds without waiting for the disk, and otherwise returns nil.
 	ReadCached(class backend.Class, key []byte) *buffer.Buffer
+	// ReadCachedRange is ReadCached for the selected range of a value that has checksum. It verifies what it returns.
+	ReadCachedRange(class backend.Class, key []byte, checksum uint64, selected backend.GetOptions) *buffer.Buffer
 	// ReadUncached is Read from the device, even if the page cache has the value.
 	ReadUncached(class backend.Class, key []byte) (*buffer.Buffer, error)
 	// ScrubMetadata reads from the device what the next start needs to list the keys. It rewrites

@@ -122,10 +122,15 @@ func (s *Server) handleGet(request *backendrpc.GetRequest, respond func(*backend
 	}
 }
 
-// answerGet releases value, which may be nil.
+func (g pendingGet) getRange() backend.GetOptions {
+	return backend.GetOptions{Offset: int(g.request.Offset), Length: int(g.request.Length)}
+}
+
+func isRange(selected backend.GetOptions) bool { return selected.Offset != 0 || selected.Length != 0 }
+
+// answerGet releases value, which is nil or the requested range.
 func (s *Server) answerGet(get pendingGet, stamp backendrpc.Stamp, value *buffer.Buffer) {
-	if request := get.request; value != nil && (request.Offset != 0 || request.Length != 0) {
-		value = extractRange(value, backend.GetOptions{Offset: int(request.Offset), Length: int(request.Length)})
+	if value != nil && isRange(get.getRange()) {
 		stamp.Checksum = backendrpc.ComputeChecksum(value.Bytes)
 	}
 	bootIDs, progress, err := s.confirmReply(get.admitted)
@@ -136,11 +141,11 @@ func (s *Server) answerGet(get pendingGet, stamp backendrpc.Stamp, value *buffer
 // extractRange copies a range of value, and releases value. A reply is queued until the loop's turn
 // ends, so a burst of gets that each kept a whole value would allocate without bound and stall the loop.
 func extractRange(value *buffer.Buffer, options backend.GetOptions) *buffer.Buffer {
+	if value == nil || !isRange(options) {
+		return value
+	}
 	defer value.Release()
-	selected := options.ClipValue(value.Bytes)
-	extracted := buffer.Allocate(len(selected))
-	copy(extracted.Bytes, selected)
-	return extracted
+	return buffer.Clone(options.ClipValue(value.Bytes))
 }
 
 func (s *Server) handleList(request *backendrpc.ListRequest) (*backendrpc.ListReply, error) {

@@ -28,12 +28,16 @@ func readValue(replica *group, entry backendrpc.Entry, read readFunction) (*buff
 	return value, err
 }
 
-// readCachedValue is readValue for the event loop. It returns nil if the value needs readRecord.
-func (s *Server) readCachedValue(replica *group, entry backendrpc.Entry) *buffer.Buffer {
+// readCachedValue is readValue for the event loop, and returns only the selected range. It returns nil if the value needs readRecord.
+func (s *Server) readCachedValue(replica *group, entry backendrpc.Entry, selected backend.GetOptions) *buffer.Buffer {
 	if !entry.Stamp.HasValue() {
 		return nil
 	}
-	value := s.store.ReadCached(replica.id.GetClass(), appendStoredKey(make([]byte, 0, len(entry.Key)+stampBytes), entry))
+	class, storedKey := replica.id.GetClass(), appendStoredKey(make([]byte, 0, len(entry.Key)+stampBytes), entry)
+	if isRange(selected) {
+		return s.store.ReadCachedRange(class, storedKey, entry.Stamp.Checksum, selected)
+	}
+	value := s.store.ReadCached(class, storedKey)
 	if value != nil && backendrpc.ComputeChecksum(value.Bytes) != entry.Stamp.Checksum {
 		value.Release()
 		return nil

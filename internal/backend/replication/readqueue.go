@@ -88,7 +88,7 @@ func (q *readQueue) readCachedValues() {
 			return
 		}
 		entry := backendrpc.Entry{Key: get.request.Key, Stamp: get.admitted.group.getState(get.request.Key).stamp}
-		if value := q.server.readCachedValue(get.admitted.group, entry); value != nil {
+		if value := q.server.readCachedValue(get.admitted.group, entry, get.getRange()); value != nil {
 			byteCount += len(value.Bytes)
 			q.server.answerGet(get, entry.Stamp, value)
 		} else {
@@ -116,7 +116,7 @@ func (q *readQueue) readUncachedValues() {
 		if stamp, value, err := s.readRecord(get.admitted.group, get.request.Key, s.store.Read); err != nil {
 			get.respond(nil, err)
 		} else {
-			s.answerGet(get, stamp, value)
+			s.answerGet(get, stamp, extractRange(value, get.getRange()))
 		}
 	}
 }

@@ -32,6 +32,8 @@ type segment struct {
 	fileBytes, writtenBytes, liveBytes int64
 	// keys holds every key whose value was in the segment.
 	keys []string
+	// pageChecksums holds, by offset, those of each value of which a range has been read.
+	pageChecksums map[uint32][]uint32
 	// sealTime is when the next segment became active.
 	sealTime time.Duration
 	// retryTime is when a relocation that left values behind may be repeated.

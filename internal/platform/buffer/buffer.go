@@ -38,6 +38,13 @@ func Allocate(size int) *Buffer {
 	return buffer
 }
 
+// Clone returns a Buffer with one reference and a copy of data.
+func Clone(data []byte) *Buffer {
+	cloned := Allocate(len(data))
+	copy(cloned.Bytes, data)
+	return cloned
+}
+
 // GetCapacity returns the capacity of the result of Allocate(size).
 func GetCapacity(size int) int { return 1 << getSizeClass(size) }
 
