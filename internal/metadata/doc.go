@@ -7,20 +7,23 @@
 // The gateways' connections are spread over the process's event loops. Any loop decides
 // requests of any shard, and all of them append to one log. See journal/owner-loops.md.
 //
-//  1. The task that reads a gateway's connection decodes each request, and decides
-//     it at once under the shard's mutex: recorded outcomes first (R15), then the
+//  1. The loop decodes a gateway's batch into reused storage, and decides
+//     each request at once under the shard's mutex: recorded outcomes first (R15), then the
 //     conditions and rules. The filters of the runs are in memory, so a create of a
 //     new key reads nothing.
 //  2. The decision's record is appended to the log's open batch and applied to the
 //     memtable. Later requests see it, although it is not yet committed.
 //  3. Once a loop has read all that is ready, a task puts the batch, and then gets
 //     the fence key (R4). If the fence is absent, it answers the batch's requests.
-//     The replies leave in one write for each gateway.
+//     A gateway's batch gets one reply, once its last request is answered.
 //
 // A decision that needs a value from the backend is abandoned, and its key gets a
 // queue. A task of its own reads the value and repeats the decision, so only that
 // key waits. A patch is applied by a goroutine of its key, which then submits all
 // the patches of a group as one decision.
+//
+// A request of a batch that would wait for a map or a handoff, or that a read blocks for
+// maxBlockedTime, gets StatusDeferred. Its gateway sends it again alone.
 //
 // # The path of a read
 //

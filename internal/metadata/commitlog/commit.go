@@ -13,6 +13,8 @@ const (
 	retryDelay            = 20 * time.Millisecond
 	// maxSpareBytes limits the buffer of a written batch that the next one reuses.
 	maxSpareBytes = 1 << 20
+	// efficientBatchCount decisions cost about as much CPU time as the eight calls and six syncs of their commit. See journal/owner-batches.md.
+	efficientBatchCount = 128
 	// latencySampleCount is the number of calls over which their mean time is smoothed.
 	latencySampleCount = 8
 )
@@ -44,7 +46,7 @@ func (l *Log) waitForPacer() {
 	for {
 		l.mutex.Lock()
 		delay := l.pacer.GetDelay(l.runtime.Now())
-		isUrgent := l.awaitedSequence == l.getOpenSequence() || len(l.getOpenBatch().waiters) >= sched.EfficientBatchCount
+		isUrgent := l.awaitedSequence == l.getOpenSequence() || len(l.getOpenBatch().waiters) >= efficientBatchCount
 		l.mutex.Unlock()
 		if delay == 0 || isUrgent || !l.awaitedChanged.Wait(delay) {
 			return

@@ -1,6 +1,9 @@
 package sched
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// EfficientBatchCount is the number of requests from which a larger batch saves little for each.
@@ -23,6 +26,9 @@ const (
 //
 // Its zero value is ready to use. It is not safe for concurrent use.
 type BatchPacer struct {
+	// EfficientCount, unless it is 0, replaces EfficientBatchCount for batches with a higher fixed cost.
+	EfficientCount int
+
 	startTime                time.Duration
 	meanLatency, baseLatency time.Duration
 	// meanArrivalInterval is the time between two requests.
@@ -54,6 +60,6 @@ func (p *BatchPacer) GetDelay(now time.Duration) time.Duration {
 	if !p.isConcurrent {
 		return 0
 	}
-	interval := min(queueingFactor*(p.meanLatency-2*p.baseLatency), EfficientBatchCount*p.meanArrivalInterval, maxBatchInterval)
+	interval := min(queueingFactor*(p.meanLatency-2*p.baseLatency), time.Duration(cmp.Or(p.EfficientCount, EfficientBatchCount))*p.meanArrivalInterval, maxBatchInterval)
 	return max(0, (p.startTime + interval - now).Round(timerResolution))
 }
