@@ -53,6 +53,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Remembering the hits of a cache](cache-hits.md)
 - [Replicas as lists](replica-lists.md)
 - [Three copies for each bucket](three-copies.md)
+- [Repair at the rate of all servers](repair-rate.md)
 - [One attempt runner for appends and reads](attempt-runner.md)
 - [Volume sizes](volume-sizes.md)
 

@@ -34,5 +34,5 @@ Acknowledgement by all replicas keeps R18 as it is: one sealed replica stops eve
 A third of the simulated runs allocate three replicas. 4,600 seeds at `783f1be4` passed, and about one in 14 of the first 600 moved a replica of such a volume.
 Those runs still lose the data of only one server, since they also have volumes of two replicas. Directed tests lose two.
 
-**Not built.** No setting selects three replicas, and no transition changes a volume's count. So a volume that was allocated with two, as at a first start, keeps two, and one of three on exactly three hosts cannot be drained.
+**Not built then** (see [three copies](three-copies.md)). No setting selects three replicas, and no transition changes a volume's count. So a volume that was allocated with two, as at a first start, keeps two, and one of three on exactly three hosts cannot be drained.
 A gateway does not prefer the volumes with more replicas. The collector's estimate of relocatable space, and the wording of the status, assume two.

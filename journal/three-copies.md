@@ -32,3 +32,21 @@ A demotion takes two maps. `spec/copies.pml` has a counterexample for a confirma
 
 With exactly three hosts, every complete volume depends on each of them, so three empty standbys of two replicas stay open. The gateway's ranks would have sent a batch there after one append of 50 ms, or whenever the only complete volume was full.
 It now waits unless each complete volume has a server that is unreachable, failing, full, or has stored nothing for 2 s. For the same reason the collector never seals the last complete open volume.
+
+## Measured
+
+Real processes on one machine, with `copies = 3`.
+
+| Fault | Result |
+|---|---|
+| Two of 12 storage servers are destroyed under load | All 30,000 objects were read, `tenure fsck` found no problem, and no request failed |
+| One of three zones is destroyed, and then a storage disk before repair | All of 2,000 sampled objects and 2,468 writes during the faults were read, and no request failed |
+
+The first run of the second reported two unavailable volumes: empty pairs that had been opened before the first bucket existed. A cluster without buckets now opens volumes of its default count.
+
+CPU of all servers for each write, at 8,000 creates/s of 8 KiB on six cores, in three alternating runs:
+
+| Comparison | µs for each write |
+|---|---|
+| Two copies, before and after `246f4a6e` | 347, 353, 345 against 369, 343, 342 |
+| Two against three copies, later | 310, 322, 355 against 341, 345, 348: 1.07 times by the medians, and at most 1.10 in a pair |

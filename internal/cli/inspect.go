@@ -132,7 +132,7 @@ func printCheckReport(c adminContext, report admin.CheckReport) {
 	if omitted := problemCount - int64(len(report.Problems)); omitted > 0 {
 		c.printf("and %d more\n", omitted)
 	}
-	c.printf("Checked %d objects and %d parts (%s): %d of %d pieces have two good copies.\n",
+	c.printf("Checked %d objects and %d parts (%s): %d of %d pieces have all of their copies.\n",
 		report.ObjectCount, report.PartCount, admin.FormatBytes(report.CheckedBytes), report.PieceCount-problemCount, report.PieceCount)
 }
 

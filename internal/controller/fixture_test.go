@@ -185,7 +185,7 @@ func (c *cluster) startGateway(name string) {
 	caller := client.New(endpoint, watcher, client.GetDefaultOptions(), logger)
 	data := extent.NewClient(c.t.Context(), endpoint, watcher, options, logger)
 	started := gateway.New(gateway.Dependencies{Endpoint: endpoint, Watcher: watcher, Data: data, Buckets: caller}, gateway.GetDefaultOptions())
-	caller.StartGatewayRegistration(c.t.Context(), node, started.GetUnreachableOwners, c.Fail)
+	caller.StartGatewayRegistration(c.t.Context(), client.GatewayProcess{Node: node, GetUnreachableOwners: started.GetUnreachableOwners, Exit: c.Fail})
 	c.gateways = append(c.gateways, gatewayNode{Gateway: started, client: caller, process: process})
 }
 

@@ -80,6 +80,9 @@ func (c *Controller) handlePlannerRequest(request *controllerrpc.Request) (reply
 	case request.Gateway != nil:
 		reply, err = role.heartbeats.handleHeartbeat(c.dependencies.Watcher.GetMap(), request.Gateway)
 		role.refusals.recordResult(request.Gateway.Node, err, c.runtime.Now())
+		if err == nil && request.Gateway.VolumeRequest != nil {
+			role.RequestVolume(request.Gateway.VolumeRequest)
+		}
 		return reply, err
 	case request.Storage != nil:
 		reply, err = role.HandleRegistration(request.Storage)

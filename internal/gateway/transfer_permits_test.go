@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway"
 	"tenure/internal/object"
 	"tenure/internal/platform/knownissue"
@@ -301,11 +303,28 @@ func uploadBesideSlowLinks(t *testing.T, seed uint64, slowIndexes ...int) (viola
 		for _, index := range slowIndexes {
 			f.DegradeLinks(simulator.Degradation{Destination: c.Servers[index].Name, ByteCost: 2 * time.Microsecond})
 		}
+		c.Gateway.Go(func() { f.openRequestedVolume() })
 		if counts := f.uploadConcurrently(uploadCount, 2000<<10); counts.succeededCount < uploadCount || counts.longest > maxHoldTime {
 			violation = fmt.Errorf("expected %d uploads to succeed within %v: %+v", uploadCount, maxHoldTime, counts)
 		}
 	})
 	return violation
+}
+
+// openRequestedVolume plays the planner for the first request, which it gets with a heartbeat and publishes in a later round.
+func (f *storageFixture) openRequestedVolume() {
+	for ; ; f.process.Sleep(time.Second) {
+		for _, data := range f.clients {
+			if _, names := data.TakeVolumeRequest(); len(names) > 0 {
+				findIndex := func(name string) int {
+					return slices.IndexFunc(f.storage.Servers, func(server *extenttest.Server) bool { return server.Name == name })
+				}
+				f.storage.AddVolume(findIndex(names[0]), findIndex(names[1]))
+				f.publishMap(func(next *clustermap.Map) { next.Volumes = f.storage.Maps.GetMap().Volumes })
+				return
+			}
+		}
+	}
 }
 
 func TestUploadsLeaveTheSlowLinksOfMostServers(t *testing.T) {
@@ -315,10 +334,12 @@ func TestUploadsLeaveTheSlowLinksOfMostServers(t *testing.T) {
 	}
 }
 
-// No open volume is on the two healthy servers, and nothing asks the controller for one.
+// No open volume is on the two healthy servers, until a gateway asks for one.
 func TestUploadsUseHealthyServersThatShareNoVolume(t *testing.T) {
 	t.Parallel()
-	knownissue.Check(t, 395, uploadBesideSlowLinks(t, 1, 0, 1, 3, 4))
+	for seed := range uint64(4) {
+		require.NoError(t, uploadBesideSlowLinks(t, seed, 0, 1, 3, 4), "seed=%d", seed)
+	}
 }
 
 // The other four servers are idle, and a chunk takes several seconds.

@@ -1,4 +1,4 @@
-# Bug 395: uploads stay on slow storage servers while healthy ones are idle (open)
+# Bug 395: uploads stay on slow storage servers while healthy ones are idle (fixed)
 
 **Found by** an independent model, testing the fix of [bug 187](bug-187-window-after-a-bandwidth-drop.md), which made it worse.
 
@@ -81,4 +81,23 @@ Eight runs logged the open volumes. The one such run among them had lost the onl
 **Cost.** With a gateway's own link at 40 and 6 Mbit/s, the goodput was 17.4 to 19.6 and 2.6 to 2.7 Mbit/s, against 19.2 to 19.7 and 0.4 to 2.7. With all six links at 10 Mbit/s and 12 gateways, it was 11.4 to 19.4 Mbit/s in eight runs with probes, and 12.4 to 18.1 in six without.
 With one slow link of six, the slowest upload took 0.45 s in both.
 
-**What remains.** Nothing opens a volume on two fast servers that share none. `TestUploadsUseHealthyServersThatShareNoVolume` is expected to fail, and `TestUploadsLeaveTheSlowLinksOfMostServers` passes.
+**What remained.** Nothing opened a volume on two fast servers that share none.
+
+## A volume on request
+
+A gateway whose probes find enough fast servers, and no volume on them, names them in its heartbeat, and the planner opens one. With ten servers, one simulated seed in four still took 16 s:
+a round probes six, and both fast ones had to be among them. A round now repeats the two fastest of the previous one, and takes the others in turn. All of 24 seeds then took under 2.5 s.
+
+Real processes as above, for 15 s or 250 uploads, on a machine with a load average of 130 to 400:
+
+| Build | Clean runs | Uploads that failed or took over 40 s |
+|---|---|---|
+| Before | 2 of 6 | 29 of 489 |
+| Volumes on request | 2 of 6 | 9 of 945 |
+| **And gateways remember slow links** | 12 of 12 | 0 of 2,780; the slowest took 16 s |
+
+A trace of the second row showed the cause of the failures that had "not been traced". A chunk waited for transfer permits at two slow servers, behind the abandoned chunks of other uploads. It was not in transit, so nothing moved it,
+and each new chunk went to a slow server again, since a server counted as slow for 1 s. A server whose link a chunk has left now gets no chunk for 8 s, and a chunk that is queued there moves too.
+Moving every queued chunk was not tried: under overload all servers have queues, and fast probes.
+
+**Limit.** The fast servers must be on as many hosts and zones as a volume needs.

@@ -13,24 +13,37 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-// StartGatewayRegistration reports node, the members that it cannot reach and those that
+// GatewayProcess is what a gateway reports.
+type GatewayProcess struct {
+	Node                 clustermap.Node
+	GetUnreachableOwners func() []clustermap.IncarnationID
+	// TakeVolumeRequest is that of the gateway's extent.Client, or nil.
+	TakeVolumeRequest func() (clustermap.VolumeClass, []string)
+	// Exit is called if another running gateway has the name.
+	Exit func(reason error)
+}
+
+// StartGatewayRegistration reports the process, the members that it cannot reach and those that
 // answer it late until ctx is canceled, and pings the arbiters.
-// It calls exit if another running gateway has the name.
-func (c *Client) StartGatewayRegistration(ctx context.Context, node clustermap.Node, getUnreachableOwners func() []clustermap.IncarnationID, exit func(reason error)) {
-	controllerrpc.ServeNode(c.endpoint, node)
+func (c *Client) StartGatewayRegistration(ctx context.Context, process GatewayProcess) {
+	controllerrpc.ServeNode(c.endpoint, process.Node)
 	pings := &pinger{endpoint: c.endpoint, watcher: c.watcher, hasTargets: c.runtime.NewSignal()}
 	sched.RunPeriodically(ctx, c.runtime, c.options.PingInterval, pings.sendRound)
 	var hasUnreachableMember atomic.Bool
 	c.runtime.Go(func() { c.runArbiterPings(ctx, &hasUnreachableMember) })
 	var unreachable []clustermap.IncarnationID
 	buildRequest := func(current *clustermap.Map) (controllerrpc.Request, error) {
-		unreachable = c.confirmUnreachable(current, slices.Concat(unreachable, getUnreachableOwners()))
+		unreachable = c.confirmUnreachable(current, slices.Concat(unreachable, process.GetUnreachableOwners()))
 		hasUnreachableMember.Store(len(unreachable) > 0)
-		return controllerrpc.Request{Gateway: &controllerrpc.GatewayHeartbeat{
-			Node: node, MapVersion: current.Version, Unreachable: unreachable, Pings: pings.takeCounts(),
-		}}, nil
+		heartbeat := &controllerrpc.GatewayHeartbeat{Node: process.Node, MapVersion: current.Version, Unreachable: unreachable, Pings: pings.takeCounts()}
+		if process.TakeVolumeRequest != nil {
+			if class, servers := process.TakeVolumeRequest(); len(servers) > 0 {
+				heartbeat.VolumeRequest = &controllerrpc.VolumeRequest{Class: class, Servers: servers}
+			}
+		}
+		return controllerrpc.Request{Gateway: heartbeat}, nil
 	}
-	c.startHeartbeats(ctx, heartbeatSource{buildRequest: buildRequest, waitForNext: c.runtime.Sleep, receiveReply: pings.setTargets, exit: exit})
+	c.startHeartbeats(ctx, heartbeatSource{buildRequest: buildRequest, waitForNext: c.runtime.Sleep, receiveReply: pings.setTargets, exit: process.Exit})
 }
 
 // confirmUnreachable probes suspects and isolated members, which receive no

@@ -14,6 +14,7 @@ import (
 //msgp:replace clustermap.ClusterTime with:int64
 //msgp:replace clustermap.Deficit with:uint8
 //msgp:replace clustermap.ShardID with:uint16
+//msgp:replace clustermap.VolumeClass with:uint8
 //msgp:replace clustermap.VolumeID with:uint32
 //msgp:replace clustermap.WriteRuleKind with:uint8
 //msgp:limit arrays:65536
@@ -86,7 +87,14 @@ type GatewayHeartbeat struct {
 	MapVersion  clustermap.Version
 	Unreachable []clustermap.IncarnationID
 	// Pings covers the time since the previous heartbeat.
-	Pings []PingCounts `msg:",omitempty"`
+	Pings         []PingCounts   `msg:",omitempty"`
+	VolumeRequest *VolumeRequest `msg:",omitempty"`
+}
+
+// VolumeRequest asks for an open volume of Class on some of Servers, the only ones to which a gateway has found fast links.
+type VolumeRequest struct {
+	Class   clustermap.VolumeClass
+	Servers []string
 }
 
 // PingCounts counts the pings that one member answered for one gateway.

@@ -946,12 +946,16 @@ func (z *DrainCheck) Msgsize() (s int) {
 func (z *GatewayHeartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Pings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.VolumeRequest == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -989,6 +993,24 @@ func (z *GatewayHeartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "LateCount"
 				o = append(o, 0xa9, 0x4c, 0x61, 0x74, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 				o = msgp.AppendUint32(o, z.Pings[za0002].LateCount)
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "VolumeRequest"
+			o = append(o, 0xad, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74)
+			if z.VolumeRequest == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Class"
+				o = append(o, 0x82, 0xa5, 0x43, 0x6c, 0x61, 0x73, 0x73)
+				o = msgp.AppendUint8(o, uint8(z.VolumeRequest.Class))
+				// string "Servers"
+				o = append(o, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.VolumeRequest.Servers)))
+				for za0003 := range z.VolumeRequest.Servers {
+					o = msgp.AppendString(o, z.VolumeRequest.Servers[za0003])
+				}
 			}
 		}
 	}
@@ -1118,6 +1140,73 @@ func (z *GatewayHeartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "VolumeRequest":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.VolumeRequest = nil
+			} else {
+				if z.VolumeRequest == nil {
+					z.VolumeRequest = new(VolumeRequest)
+				}
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "VolumeRequest")
+					return
+				}
+				for zb0008 > 0 {
+					zb0008--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "VolumeRequest")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Class":
+						{
+							var zb0009 uint8
+							zb0009, bts, err = msgp.ReadUint8Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "VolumeRequest", "Class")
+								return
+							}
+							z.VolumeRequest.Class = clustermap.VolumeClass(zb0009)
+						}
+					case "Servers":
+						var zb0010 uint32
+						zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "VolumeRequest", "Servers")
+							return
+						}
+						if zb0010 > z2c18a699limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.VolumeRequest.Servers) >= int(zb0010) {
+							z.VolumeRequest.Servers = (z.VolumeRequest.Servers)[:zb0010]
+						} else {
+							z.VolumeRequest.Servers = make([]string, zb0010)
+						}
+						for za0003 := range z.VolumeRequest.Servers {
+							z.VolumeRequest.Servers[za0003], bts, err = msgp.ReadStringBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "VolumeRequest", "Servers", za0003)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "VolumeRequest")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1132,7 +1221,15 @@ func (z *GatewayHeartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GatewayHeartbeat) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 11 + msgp.Uint64Size + 12 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Pings) * (32 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size))
+	s = 1 + 5 + z.Node.Msgsize() + 11 + msgp.Uint64Size + 12 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Pings) * (32 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size)) + 14
+	if z.VolumeRequest == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + msgp.Uint8Size + 8 + msgp.ArrayHeaderSize
+		for za0003 := range z.VolumeRequest.Servers {
+			s += msgp.StringPrefixSize + len(z.VolumeRequest.Servers[za0003])
+		}
+	}
 	return
 }
 
@@ -3646,6 +3743,94 @@ func (z *Suspicion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Suspicion) Msgsize() (s int) {
 	s = 1 + 7 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize + (len(z.Successors) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *VolumeRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Class"
+	o = append(o, 0x82, 0xa5, 0x43, 0x6c, 0x61, 0x73, 0x73)
+	o = msgp.AppendUint8(o, uint8(z.Class))
+	// string "Servers"
+	o = append(o, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Servers)))
+	for za0001 := range z.Servers {
+		o = msgp.AppendString(o, z.Servers[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *VolumeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Class":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Class")
+					return
+				}
+				z.Class = clustermap.VolumeClass(zb0002)
+			}
+		case "Servers":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Servers")
+				return
+			}
+			if zb0003 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Servers) >= int(zb0003) {
+				z.Servers = (z.Servers)[:zb0003]
+			} else {
+				z.Servers = make([]string, zb0003)
+			}
+			for za0001 := range z.Servers {
+				z.Servers[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Servers", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *VolumeRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint8Size + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Servers {
+		s += msgp.StringPrefixSize + len(z.Servers[za0001])
+	}
 	return
 }
 

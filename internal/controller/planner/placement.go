@@ -77,6 +77,16 @@ func (s *Planner) planVolumes(current *clustermap.Map, view storageView) (transi
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.AddVolume(class, replicas.listNames(), capacityBytes) })
 		}
 	}
+	if request := s.volumeRequest.Load(); request != nil {
+		if replicas := chooseRequestedReplicas(view, open, request, s.runtime.Random); replicas != nil && partnerCounts[request.Class] > 0 {
+			capacityBytes := sizer.computeCapacity(request.Class, replicas)
+			return append(transitions, func(draft *clustermap.Draft) {
+				s.volumeRequest.CompareAndSwap(request, nil)
+				draft.AddVolume(request.Class, replicas.listNames(), capacityBytes)
+			})
+		}
+		s.volumeRequest.CompareAndSwap(request, nil)
+	}
 	return transitions
 }
 

@@ -39,6 +39,8 @@ type Planner struct {
 	indexMutex  sync.Mutex
 	volumes     volumeIndex
 	isCongested func() bool
+	// volumeRequest is nil, or the latest argument of RequestVolume that no round has decided.
+	volumeRequest atomic.Pointer[controllerrpc.VolumeRequest]
 
 	stateMutex sync.Mutex
 	servers    map[string]*serverState
@@ -72,7 +74,7 @@ func Start(ctx context.Context, dependencies Dependencies, options *Options) *Pl
 	s.relaying = s.endpoint.WithRelays(clustermap.ListRelays(dependencies.Watcher))
 	s.repairs = &repairer{
 		endpoint: s.relaying, options: s.options, logger: s.logger, jobEnded: s.wakeRound,
-		moveCount: dependencies.MoveCount, jobs: map[clustermap.VolumeID]*copyJob{}, resumed: resumedCopies{},
+		moveCount: dependencies.MoveCount, jobs: map[clustermap.VolumeID]*copyJob{}, resumed: resumedCopies{}, oversized: map[clustermap.VolumeID]int64{},
 	}
 	runtime.Go(func() { s.runSubmissions(ctx) })
 	runtime.Go(func() { s.runRounds(ctx) })

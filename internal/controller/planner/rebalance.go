@@ -44,6 +44,8 @@ type rebalancer struct {
 	loads           map[string]*serverLoad
 	sorted          []*serverLoad // By ascending utilization.
 	meanUtilization float64
+	// oversized has the known sizes of the volumes that exceed their capacity.
+	oversized map[clustermap.VolumeID]int64
 	// scannedCount counts the volumes that planMoves has read.
 	scannedCount int
 }
@@ -111,7 +113,7 @@ func (r *rebalancer) findMove(volume *clustermap.Volume, targets []*serverLoad) 
 	slices.SortStableFunc(loads, func(left, right *serverLoad) int { return cmp.Compare(right.getUtilization(), left.getUtilization()) })
 	for _, previous := range loads {
 		for _, target := range targets {
-			if !r.isWorthMoving(previous, target, volume.CapacityBytes) || volume.HasServer(target.server.Name) {
+			if !r.isWorthMoving(previous, target, max(volume.CapacityBytes, r.oversized[volume.ID])) || volume.HasServer(target.server.Name) {
 				continue
 			}
 			replicas := r.view.getReplicas(volume)

@@ -71,6 +71,8 @@ type repairer struct {
 	// reservedHosts holds the hosts whose free space the pending repairs need, as of the last scan.
 	reservedHosts map[string]bool
 	resumed       resumedCopies
+	// oversized has the size of each volume whose rebalance has shown it to exceed its capacity. By its capacity alone, it would move back and forth.
+	oversized map[clustermap.VolumeID]int64
 
 	mutex sync.Mutex
 	// jobs holds the running jobs, the finished ones until they are published, and the failed ones until their retry.
@@ -102,6 +104,9 @@ func (r *repairer) planRound(ctx context.Context, index *volumeIndex, view stora
 		}
 		if job.progress.Done {
 			transitions = append(transitions, func(draft *clustermap.Draft) { r.publishCopy(draft, job) })
+			if job.reason == moveForRebalance && job.progress.TotalBytes > job.volume.CapacityBytes {
+				r.oversized[id] = job.progress.TotalBytes
+			}
 		}
 		if job.progress.Done || job.failedAt != 0 && view.now-job.failedAt > copyRetryPollCount*storagePollInterval {
 			delete(r.jobs, id)
@@ -184,6 +189,8 @@ func (r *repairer) selectTarget(candidates []*serverState, volume *clustermap.Vo
 // startRebalance starts no copy while one with a more urgent reason runs.
 func (r *repairer) startRebalance(ctx context.Context, index *volumeIndex, view storageView) {
 	current, planner := index.current, newRebalancer(view, maxCopiesPerTarget)
+	maps.DeleteFunc(r.oversized, func(id clustermap.VolumeID, _ int64) bool { return current.FindVolume(id) == nil })
+	planner.oversized = r.oversized
 	for _, job := range r.jobs {
 		if job.reason == moveForRebalance {
 			planner.addCopy(&job.volume, job.previous, job.target.Name)

@@ -294,7 +294,9 @@ func StartGateway(ctx context.Context, environment Environment, options Options)
 	}, options.Gateway)
 	started.API = api.NewService(started.Store, environment.Endpoint.Runtime, options.API)
 	started.Reachability = started.ControllerClient.StartReachabilityChecks(ctx)
-	started.ControllerClient.StartGatewayRegistration(ctx, environment.Node, started.Store.GetUnreachableOwners, environment.Exit)
+	started.ControllerClient.StartGatewayRegistration(ctx, controllerclient.GatewayProcess{
+		Node: environment.Node, GetUnreachableOwners: started.Store.GetUnreachableOwners, TakeVolumeRequest: started.Data.TakeVolumeRequest, Exit: environment.Exit,
+	})
 	identity.ServeWatcher(environment.Endpoint, started.Watcher)
 	collector.StartUploadReports(ctx, environment.Endpoint, started.Watcher, started.Data.GetStreamingVolumes, options.Collector, environment.Logger)
 	return started

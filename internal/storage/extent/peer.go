@@ -64,6 +64,8 @@ type peer struct {
 	// batchLatency is that of the last batch, which the server acknowledged at batchTime.
 	batchLatency, batchTime time.Duration
 	lagCount                int
+	// slowLinkAt is when a chunk that was in transit to the server last left it for a faster one, or 0.
+	slowLinkAt time.Duration
 	// overdueAt is when overdueCount last rose from 0.
 	overdueAt time.Duration
 	// batchCount is the number of batches that the server has not answered.
@@ -102,7 +104,11 @@ func (p *peer) getLastAppend() (acknowledgedAt, latency time.Duration) {
 	return p.acknowledgedAt, p.lastLatency
 }
 
-func (p *peer) markSlow(now time.Duration) { p.slowUntil.Store(int64(now + avoidanceDuration)) }
+func (p *peer) markSlow(now time.Duration) { p.markSlowUntil(now + avoidanceDuration) }
+
+func (p *peer) markSlowUntil(end time.Duration) {
+	p.slowUntil.Store(max(p.slowUntil.Load(), int64(end)))
+}
 
 func (p *peer) markFailing(now time.Duration) { p.failingUntil.Store(int64(now + avoidanceDuration)) }
 

@@ -1,0 +1,34 @@
+package planner
+
+import (
+	"slices"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+)
+
+// maxOpenVolumesPerServer limits the volumes that gateways can add. It exceeds what placement opens for two classes.
+const maxOpenVolumesPerServer = 32
+
+// RequestVolume has the next round that is published open a volume on some of the servers of request, unless one is open. A gateway repeats a request that is lost.
+func (s *Planner) RequestVolume(request *controllerrpc.VolumeRequest) {
+	if request.Class < clustermap.ClassCount {
+		s.volumeRequest.Store(request)
+	}
+}
+
+// chooseRequestedReplicas returns nil, or the servers of a new volume for request that no policy would seal.
+func chooseRequestedReplicas(view storageView, open []clustermap.Volume, request *controllerrpc.VolumeRequest, drawRandom func() uint64) serverList {
+	isRequested, copyCount := func(server *serverState) bool { return slices.Contains(request.Servers, server.Name) }, request.Class.GetCopyCount()
+	isSufficient := func(volume clustermap.Volume) bool {
+		return volume.Class.GetCopyCount() == copyCount && !volume.LacksReplica() && view.getReplicas(&volume).matchesAll(isRequested)
+	}
+	if len(open) >= maxOpenVolumesPerServer*len(view.servers) || slices.ContainsFunc(open, isSufficient) {
+		return nil
+	}
+	replicas := drawReplicas(serverList(view.usable).filterServers(isRequested), nil, copyCount, drawRandom)
+	if len(replicas) < copyCount || canSpanZones(replicas, view.listZonesWithSpace()) {
+		return nil
+	}
+	return replicas
+}

@@ -1,0 +1,21 @@
+# Repair at the rate of all servers
+
+**Problem.** The repair of one of 12 storage servers reached 13 of the 44 MiB/s that the survivors' `repair_rate` allows. Each server could be the source of two copies and the target of two, and targets were drawn at random.
+So a server with few partners used few targets, and two copies often shared one target while another was idle.
+
+**Design.** Idle targets get a copy first. A second one covers the gap between two copies, but the last volumes wait for an idle target, since a target with two would finish last. A source serves up to eight repairs.
+Other copies have their own two slots, and a target gives them no bytes while it repairs. Otherwise a conversion to three copies would hold every slot for the minutes that two volumes of 16 GiB take.
+
+**Measured** with 12 servers on one machine, data on tmpfs, `repair_rate = "4MiB"`, and 500 requests/s, from the first copied byte to the last. The runs alternated.
+
+| Volumes | Before | After | Clients' p99 after, against the 5 s before the fault |
+|---|---|---|---|
+| 2 MiB, about 55 on the server | 0.78, 0.71 | 0.96, 0.92 | 23 and 22 ms, 5 and 5 ms |
+| 4 MiB, in a store that was nearly full | 0.67 | 0.93 | Not comparable: writes got 507 |
+
+Simulated, from the end of `repair_delay` to the last published move, 6 and 12 servers reach 0.93 and 0.95, and 0.76 during a conversion.
+The first figure, 13 MiB/s, was not reproduced: its sizes were not recorded, and with few volumes their number limits the rate. The parts of the change were not measured separately.
+
+**Limits.** A volume goes to one target, so a server with fewer volumes than the cluster has servers cannot use them all. Zones exclude targets: with three copies in three zones, only the failed server's zone takes them.
+
+**Rebalance** assumed that a volume has its capacity. One that a large piece had made four times as large moved back and forth every second. The planner now remembers the size that its first move has shown.
