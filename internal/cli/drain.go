@@ -95,7 +95,7 @@ func startCheckedDrain(c adminContext, status *admin.Status) error {
 		return err
 	}
 	if count := status.CountReducedVolumes(node); count > 0 {
-		fmt.Fprintf(c.progress, "Warning: storage servers remain on only two hosts, so %d volumes will have two copies in place of three until you add a host.\n", count)
+		fmt.Fprintf(c.progress, "Warning: only two storage hosts remain, so %d volumes will have two copies in place of three until you add a host.\n", count)
 	}
 	return c.ControllerClient.DrainCheckedServer(node.Name, node.Role == config.RoleMetadata, status.DrainedNames)
 }

@@ -27,7 +27,8 @@ func runFilledCluster(t *testing.T, storageCount, volumeCount int, test func(*cl
 		require.NoError(t, c.getClient().CreateBucket(object.Caller{}, bucketName))
 		for index := 0; c.getMap().Volumes.CountVolumes(clustermap.VolumeSealed) < storageCount*volumeCount/2; index++ {
 			body := stringBody{Reader: strings.NewReader(strings.Repeat("x", objectBytes))}
-			_, err := c.gateways[0].PutObject(&object.PutInput{Write: object.Write{Name: object.Name{Bucket: bucketName, Key: fmt.Sprint(index)}}, Body: body, Size: objectBytes})
+			write := object.Write{Name: object.Name{Bucket: bucketName, Key: fmt.Sprint(index)}}
+			_, err := c.gateways[0].PutObject(&object.PutInput{Write: write, Body: body, Size: objectBytes})
 			require.NoError(t, err)
 			c.Sleep(20 * time.Millisecond)
 		}

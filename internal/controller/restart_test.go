@@ -53,7 +53,9 @@ func TestProcessIsNoDuplicateOfItself(t *testing.T) {
 			process, node, watcher, logger := c.startProcess("moved")
 			node.Address = address
 			client.New(process.GetEndpoint(), watcher, client.GetDefaultOptions(), logger).
-				StartGatewayRegistration(t.Context(), client.GatewayProcess{Node: node, GetUnreachableOwners: func() []clustermap.IncarnationID { return nil }, Exit: c.Fail})
+				StartGatewayRegistration(t.Context(), client.GatewayProcess{
+					Node: node, GetUnreachableOwners: func() []clustermap.IncarnationID { return nil }, Exit: c.Fail,
+				})
 			c.Sleep(time.Second)
 			return process
 		}

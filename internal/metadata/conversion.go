@@ -8,8 +8,8 @@ import (
 	"tenure/internal/object"
 )
 
-// ScanMisplaced is ScanCondemned for the sorted volumes mixed. It reads only the groups that count bytes in one of them whose class has another copy count than their bucket.
-// It may visit entries of other buckets.
+// ScanMisplaced is ScanCondemned for the sorted volumes mixed. It reads only the groups that count bytes in one of them
+// whose class has another copy count than their bucket. It may visit entries of other buckets.
 func (s *Server) ScanMisplaced(id clustermap.ShardID, mixed []clustermap.VolumeID, pause PauseFunc, visit VisitFunc) (Evacuation, error) {
 	return s.scanVolumes(id, pause, visit, func(volumes []clustermap.VolumeID, current *clustermap.Map, group *usage.Group) []clustermap.VolumeID {
 		for _, row := range group.Volumes {

@@ -27,7 +27,8 @@ func (c *cluster) wipeSecondDisk(n *node) func() {
 	if first == nil {
 		first = c.chooseNode(roleStorage)
 	}
-	if first == n || first.device == nil || !first.isRunning() || c.scenario.ChangesCopyCounts || c.secondLossyNode != nil || !c.survivesLossOf(first, n) || !c.claimDataLoss(first) {
+	if first == n || first.device == nil || !first.isRunning() || c.scenario.ChangesCopyCounts || c.secondLossyNode != nil ||
+		!c.survivesLossOf(first, n) || !c.claimDataLoss(first) {
 		return nil
 	}
 	c.secondLossyNode = n
@@ -98,7 +99,8 @@ func (c *cluster) checkCopyCounts(names []object.Name) error {
 			expectedCount := c.maps.latest.FindBucketByName(name.Bucket).Limits.GetCopyCount()
 			for _, piece := range version.Pieces {
 				volume := c.maps.latest.FindVolume(piece.Volume)
-				if volume == nil || volume.Class.GetCopyCount() != expectedCount || len(volume.Replicas) != expectedCount && len(hosts) >= clustermap.MaxReplicaCount && c.lostHost == "" {
+				if volume == nil || volume.Class.GetCopyCount() != expectedCount ||
+					len(volume.Replicas) != expectedCount && len(hosts) >= clustermap.MaxReplicaCount && c.lostHost == "" {
 					return fmt.Errorf("R39: %+v is in volume %+v, expected %d copies", name, volume, expectedCount)
 				}
 			}

@@ -80,7 +80,8 @@ type Scenario struct {
 // String summarizes the scenario in one line.
 func (s *Scenario) String() string {
 	return fmt.Sprintf("seed=%d backend=%q mode=%s hosts=%d gateways=%d metadata=%d storage=%d copies=%d shards=%d clients=%d lease=%v retry_window=%v",
-		s.Seed, s.BackendModel, s.Mode, s.HostCount, s.GatewayCount, s.MetadataCount, s.StorageCount, max(clustermap.MinReplicaCount, s.Options.Controller.BucketCopyCount),
+		s.Seed, s.BackendModel, s.Mode, s.HostCount, s.GatewayCount, s.MetadataCount, s.StorageCount,
+		max(clustermap.MinReplicaCount, s.Options.Controller.BucketCopyCount),
 		s.Options.Controller.ShardCount, s.ClientCount, s.Options.Controller.LeaseDuration, s.Options.Metadata.RetryWindow)
 }
 

@@ -325,7 +325,8 @@ type VolumeSummary struct {
 	OpenCount      int
 	SealedCount    int
 	CondemnedCount int
-	// DegradedCount counts the volumes of whose replicas only some are complete and reachable, SingleCopyCount those with one such, and UnavailableCount those with none.
+	// DegradedCount counts the volumes of whose replicas only some are complete and reachable,
+	// SingleCopyCount those with one such, and UnavailableCount those with none.
 	SingleCopyCount  int
 	DegradedCount    int
 	UnavailableCount int

@@ -26,7 +26,9 @@ const (
 )
 
 func (r moveReason) String() string {
-	return [...]string{"", "rebalance", "shared zone", "missing replica", "drain", "shared host", "replica incomplete", "replica unrepairable", "disk failed", "server down"}[r]
+	return [...]string{
+		"", "rebalance", "shared zone", "missing replica", "drain", "shared host", "replica incomplete", "replica unrepairable", "disk failed", "server down",
+	}[r]
 }
 
 // isRepair reports whether only a move gives the volume another copy on a host of its own. It then gets space before clients do.

@@ -33,27 +33,12 @@ func isOpenVolume(current *clustermap.Map, id clustermap.VolumeID) bool {
 func (s *Planner) planVolumes(current *clustermap.Map, view storageView) (transitions []transition) {
 	view = view.withholdFreeSpace(s.repairs.reservedHosts)
 	policy := repairPolicy{view: view, repairDelay: s.options.RepairDelay}
-	refusing := map[clustermap.VolumeID]bool{}
-	for _, server := range view.servers {
-		if server.status != nil {
-			for _, replica := range server.status.Volumes {
-				refusing[replica.ID] = refusing[replica.ID] || refusesAppends(replica) && !replica.Unlisted
-			}
-		}
-	}
 	lacksIDs := current.NextVolumeID >= controllerrpc.MaxID
 	if isFull := lacksIDs || current.Volumes.CountVolumes() >= controllerrpc.MaxVolumeCount || isStorageFull(current, policy); isFull != current.StorageFull {
 		transitions = append(transitions, func(draft *clustermap.Draft) { draft.StorageFull = isFull })
 	}
 	writable := selectWritable(current, view)
-	// Gateways may reach a server that the controller cannot, so its volumes stay open unless others can replace them.
-	canReplace, closing := spansTwoHosts(writable), map[string]bool{}
-	for _, server := range view.servers {
-		closing[server.Name] = canReplace && (server.Draining || server.hasFailedDisk() || server.isDown() || server.isReady() || policy.isRepairDue(server))
-	}
-	for _, server := range writable {
-		closing[server.Name] = false
-	}
+	canReplace, refusing, closing := spansTwoHosts(writable), view.listRefusingVolumes(), policy.listClosingServers(writable)
 	sizer := newVolumeSizer(s.options, &s.volumes, writable)
 	isClosing := func(server *serverState) bool { return closing[server.Name] }
 	var open []clustermap.Volume
@@ -77,17 +62,33 @@ func (s *Planner) planVolumes(current *clustermap.Map, view storageView) (transi
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.AddVolume(class, replicas.listNames(), capacityBytes) })
 		}
 	}
-	if request := s.volumeRequest.Load(); request != nil {
-		if replicas := chooseRequestedReplicas(view, open, request, s.runtime.Random); replicas != nil && partnerCounts[request.Class] > 0 {
-			capacityBytes := sizer.computeCapacity(request.Class, replicas)
-			return append(transitions, func(draft *clustermap.Draft) {
-				s.volumeRequest.CompareAndSwap(request, nil)
-				draft.AddVolume(request.Class, replicas.listNames(), capacityBytes)
-			})
+	return append(transitions, s.planRequestedVolume(view, open, sizer, partnerCounts)...)
+}
+
+// listRefusingVolumes selects the volumes of which a listed replica refuses appends.
+func (v storageView) listRefusingVolumes() volumeSet {
+	refusing := volumeSet{}
+	for _, server := range v.servers {
+		if server.status != nil {
+			for _, replica := range server.status.Volumes {
+				refusing[replica.ID] = refusing[replica.ID] || refusesAppends(replica) && !replica.Unlisted
+			}
 		}
-		s.volumeRequest.CompareAndSwap(request, nil)
 	}
-	return transitions
+	return refusing
+}
+
+// listClosingServers selects the servers whose open volumes are to be sealed.
+func (p repairPolicy) listClosingServers(writable []*serverState) map[string]bool {
+	// Gateways may reach a server that the controller cannot, so its volumes stay open unless others can replace them.
+	canReplace, closing := spansTwoHosts(writable), map[string]bool{}
+	for _, server := range p.view.servers {
+		closing[server.Name] = canReplace && (server.Draining || server.hasFailedDisk() || server.isDown() || server.isReady() || p.isRepairDue(server))
+	}
+	for _, server := range writable {
+		closing[server.Name] = false
+	}
+	return closing
 }
 
 // reportsRecords reports whether the server is ready, and its replica of an open volume is not empty.

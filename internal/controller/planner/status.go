@@ -79,7 +79,8 @@ func (s *Planner) DescribeStorage(current *clustermap.Map, status *controllerrpc
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
 	s.volumes.followMap(current)
-	status.StorageServers, status.Volumes = describeStorage(&s.volumes, s.volumes.listNotableVolumes(view), repairPolicy{view: view, repairDelay: s.options.RepairDelay})
+	policy := repairPolicy{view: view, repairDelay: s.options.RepairDelay}
+	status.StorageServers, status.Volumes = describeStorage(&s.volumes, s.volumes.listNotableVolumes(view), policy)
 	for _, running := range status.Copies {
 		status.Volumes.RebalanceCopyCount += countIf(running.Reason == moveForRebalance.String())
 	}

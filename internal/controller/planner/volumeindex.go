@@ -64,7 +64,8 @@ func (x *volumeIndex) setIndexed(source *clustermap.Map, volume *clustermap.Volu
 	for _, name := range append(volume.ListServers(), volume.FormerServers...) {
 		setGroupMember(x.byServer, name, volume.ID, isIndexed)
 	}
-	if delete(x.irregular, volume.ID); isIndexed && (volume.IsUnmerged() || volume.Lost || countDistinct(hosts) < len(hosts) || countDistinct(hosts) != volume.Class.GetCopyCount() || volume.HasExtraReplica()) {
+	if delete(x.irregular, volume.ID); isIndexed && (volume.IsUnmerged() || volume.Lost || countDistinct(hosts) < len(hosts) ||
+		volume.LacksReplica() || volume.HasExtraReplica()) {
 		x.irregular[volume.ID] = true
 	}
 	if slices.Sort(zones); countDistinct(zones) < len(zones) {

@@ -6,8 +6,8 @@
 // volume from the map once R19 allows it. Storage servers then delete it.
 //
 // On every server, the reporter sends the counts of its shards to both planners, the relocator
-// moves live pieces out of condemned volumes and out of those with another copy count, and deletes the lost objects of caches, the entry remover aborts old uploads,
-// the upload evictor aborts those that a cache's size displaces, and the
+// moves live pieces out of condemned volumes and out of those with another copy count, and deletes the lost objects of caches,
+// the entry remover aborts old uploads, the upload evictor aborts those that a cache's size displaces, and the
 // refresher marks the objects of a cache that are read, and copies them forward before their eviction.
 // Each of the last four starts its tasks through a pacer.
 //

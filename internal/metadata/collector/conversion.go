@@ -20,7 +20,8 @@ type conversionPlan struct {
 	open []clustermap.VolumeID
 	// mixed lists the volumes out of which the misplaced pointers are to be relocated.
 	mixed []clustermap.VolumeID
-	// isBlocked is set for the volumes that only their collection converts: most bytes need two copies, but a row of a bucket with three prevents the demotion (R39).
+	// isBlocked is set for the volumes that only their collection converts:
+	// most bytes need two copies, but a row of a bucket with three prevents the demotion (R39).
 	isBlocked map[clustermap.VolumeID]bool
 }
 
@@ -99,7 +100,8 @@ type unconvertedCount struct {
 // countUnconverted reads every row, so it reuses the shard's previous count for an Options.Interval, unless that precedes copiesChangedAt.
 func (r *reporter) countUnconverted(shard *metadata.ShardUsage, copiesChangedAt clustermap.Version) map[clustermap.BucketID]int64 {
 	now := r.Endpoint.Runtime.Now()
-	if previous := r.unconverted[shard.ID]; previous.epoch == shard.Epoch && previous.mapVersion >= copiesChangedAt && now-previous.countedAt < r.options.Interval {
+	previous := r.unconverted[shard.ID]
+	if previous.epoch == shard.Epoch && previous.mapVersion >= copiesChangedAt && now-previous.countedAt < r.options.Interval {
 		return previous.byteCounts
 	}
 	byteCounts := map[clustermap.BucketID]int64{}
@@ -107,7 +109,8 @@ func (r *reporter) countUnconverted(shard *metadata.ShardUsage, copiesChangedAt 
 		copyCount, cutoff := shard.Map.GetCopyCount(group.Key.Bucket), group.Key.GetCutoff(shard.Map)
 		for _, row := range group.Volumes {
 			volume := shard.Map.FindVolume(row.ID)
-			if row.LiveBytes > 0 && row.Newest >= cutoff && volume != nil && !volume.Lost && (len(volume.Replicas) != copyCount || volume.GetAcceptedCopyCount() != copyCount) {
+			if row.LiveBytes > 0 && row.Newest >= cutoff && volume != nil && !volume.Lost &&
+				(len(volume.Replicas) != copyCount || volume.GetAcceptedCopyCount() != copyCount) {
 				byteCounts[group.Key.Bucket] += row.LiveBytes
 			}
 		}

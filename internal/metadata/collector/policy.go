@@ -41,6 +41,14 @@ type storageSpace struct {
 	hostBytes   map[string]int64
 }
 
+// getConversionLimit returns the misplaced bytes that one scan may relocate.
+func (s storageSpace) getConversionLimit(current *clustermap.Map) int64 {
+	if s.isShort(current) {
+		return 0
+	}
+	return s.freeBytes / conversionSpaceDivisor
+}
+
 func (s storageSpace) isShort(current *clustermap.Map) bool {
 	return current.StorageFull || s.freeBytes < s.usedBytes/shortageDivisor
 }
@@ -87,11 +95,7 @@ func buildPlan(tracker *volumeTracker, space storageSpace) plan {
 	var candidates, small []candidate
 	var backlogBytes int64
 	budget := degradedBudget{space: space, isSpaceShort: space.isShort(current), hostBytes: space.hostBytes}
-	var conversionLimit int64
-	if !space.isShort(current) {
-		conversionLimit = space.freeBytes / conversionSpaceDivisor
-	}
-	result.conversion = planConversion(current, watched, counts, conversionLimit)
+	result.conversion = planConversion(current, watched, counts, space.getConversionLimit(current))
 	var blocked []candidate
 	for _, volume := range watched {
 		observed := activity[volume.ID]
@@ -120,8 +124,17 @@ func buildPlan(tracker *volumeTracker, space storageSpace) plan {
 		candidates = append(candidates, small...)
 	}
 	candidates = append(candidates, blocked...)
+	result.selectCandidates(tracker, candidates, backlogBytes, &budget)
+	result.sealed = append(result.sealed, selectAgingVolumes(current, counts, activity)...)
+	result.sealed = append(result.sealed, limitSeals(current, result.conversion.open)...)
+	return result
+}
+
+// selectCandidates seals or condemns as many of candidates as fit beside backlogBytes.
+func (p *plan) selectCandidates(tracker *volumeTracker, candidates []candidate, backlogBytes int64, budget *degradedBudget) {
+	current, options, space := tracker.current, tracker.options, budget.space
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.getLiveRatio(), right.getLiveRatio()) })
-	backlogLimit := max(options.RelocationBacklogBytes*int64(len(current.Members)), result.storedBytes/minBacklogDivisor)
+	backlogLimit := max(options.RelocationBacklogBytes*int64(len(current.Members)), p.storedBytes/minBacklogDivisor)
 	// A volume is freed only after its last piece has moved, so the backlog must fit, or no space would ever be freed again.
 	// The margin is for failed appends, and is smaller for a single volume. A pending repair may take its space first.
 	spaceLimit, singleVolumeLimit := max(space.relocatableBytes-tracker.sumRepairBytes(space), space.exclusiveBytes)/2, space.relocatableBytes/4*3
@@ -129,21 +142,18 @@ func buildPlan(tracker *volumeTracker, space storageSpace) plan {
 		switch {
 		case selected.volume.State == clustermap.VolumeOpen:
 			// One at a time, so that writes have other open volumes until the planner replaces it.
-			if len(result.sealed) == 0 {
-				result.sealed = append(result.sealed, selected.volume.ID)
+			if len(p.sealed) == 0 {
+				p.sealed = append(p.sealed, selected.volume.ID)
 			}
 		case selected.liveBytes == 0 || backlogBytes == 0 && selected.liveBytes <= singleVolumeLimit ||
 			backlogBytes < backlogLimit && backlogBytes+selected.liveBytes <= spaceLimit:
 			if budget.allowsVolume(selected) {
-				result.condemned = append(result.condemned, selected.volume.ID)
+				p.condemned = append(p.condemned, selected.volume.ID)
 				backlogBytes += selected.liveBytes
 				budget.chargeVolume(selected)
 			}
 		}
 	}
-	result.sealed = append(result.sealed, selectAgingVolumes(current, counts, activity)...)
-	result.sealed = append(result.sealed, limitSeals(current, result.conversion.open)...)
-	return result
 }
 
 // isMergeWorthItsScan estimates the scan for all of small as the longest for any, as deferScan does.

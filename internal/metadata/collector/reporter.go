@@ -118,7 +118,9 @@ func (r *reporter) reportBuckets() {
 			group := &shard.Table.Groups[index]
 			if bucket := shard.Map.FindBucket(group.Key.Bucket); bucket != nil {
 				if buckets[bucket.ID] == nil {
-					buckets[bucket.ID] = &bucketShare{ID: bucket.ID, OldestWrite: usage.Undated, RefreshedBefore: clustermap.EndOfTime, CopyCount: bucket.Limits.GetCopyCount()}
+					buckets[bucket.ID] = &bucketShare{
+						ID: bucket.ID, OldestWrite: usage.Undated, RefreshedBefore: clustermap.EndOfTime, CopyCount: bucket.Limits.GetCopyCount(),
+					}
 				}
 				buckets[bucket.ID].RefreshedBefore = min(buckets[bucket.ID].RefreshedBefore, r.getRefreshedBefore(markScope{shard.ID, bucket.ID}))
 				isActive := shard.Map.GetVolumeClass(bucket.ID, group.Key.Prefix).GetLifetimeClass() != clustermap.ClassStable

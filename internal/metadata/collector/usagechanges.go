@@ -44,7 +44,8 @@ func (r *usageReport) setChanges(base, volumes []volumeUsage) {
 		reported := base[0]
 		base = base[1:]
 		if reported.LiveBytes != volume.LiveBytes || !isWithinTolerance(reported.ScanEntryCount, volume.ScanEntryCount) ||
-			!isWithinTolerance(reported.Lifetime, volume.Lifetime) || reported.MisplacedBytes != volume.MisplacedBytes || reported.NeedsThreeCopies != volume.NeedsThreeCopies {
+			!isWithinTolerance(reported.Lifetime, volume.Lifetime) ||
+			reported.MisplacedBytes != volume.MisplacedBytes || reported.NeedsThreeCopies != volume.NeedsThreeCopies {
 			r.Volumes = append(r.Volumes, volume)
 		}
 	}

@@ -40,6 +40,7 @@ func TestPlannerFollowsTheChangesOfAnOwner(t *testing.T) {
 
 func TestReportOmitsTheVolumesWhoseLiveBytesAreUnchanged(t *testing.T) {
 	var report usageReport
-	report.setChanges([]volumeUsage{{1, 10, 1000, 500, 0, false}, {2, 10, 1000, 500, 0, false}, {3, 10, 1000, 500, 0, false}}, []volumeUsage{{2, 10, 1010, 505, 0, false}, {3, 9, 1010, 505, 0, false}})
+	report.setChanges([]volumeUsage{{1, 10, 1000, 500, 0, false}, {2, 10, 1000, 500, 0, false}, {3, 10, 1000, 500, 0, false}},
+		[]volumeUsage{{2, 10, 1010, 505, 0, false}, {3, 9, 1010, 505, 0, false}})
 	require.Equal(t, usageReport{Volumes: []volumeUsage{{3, 9, 1010, 505, 0, false}}, RemovedVolumes: []clustermap.VolumeID{1}}, report)
 }

@@ -326,7 +326,8 @@ func (s *Status) addRedundancyProblems(source *snapshot) {
 		if volumes.SingleCopyCount == volumes.DegradedCount {
 			s.addProblem(KindVolumesDegraded, names, "%s only one complete, reachable copy", formatCount(count, "volume has", "volumes have"))
 		} else {
-			s.addProblem(KindVolumesDegraded, names, "%s a complete, reachable copy; %d have only one", formatCount(count, "volume lacks", "volumes lack"), volumes.SingleCopyCount)
+			s.addProblem(KindVolumesDegraded, names, "%s a complete, reachable copy; %d have only one",
+				formatCount(count, "volume lacks", "volumes lack"), volumes.SingleCopyCount)
 		}
 	}
 	s.addCopyCountProblems()
@@ -338,7 +339,8 @@ func (s *Status) addRedundancyProblems(source *snapshot) {
 			}
 			return len(hosts) < len(servers)
 		})
-		s.addProblem(KindVolumesSharedHost, names, "%s two copies on one host: %s", formatCount(volumes.SharedHostCount, "volume has", "volumes have"), formatNames(names))
+		s.addProblem(KindVolumesSharedHost, names, "%s two copies on one host: %s",
+			formatCount(volumes.SharedHostCount, "volume has", "volumes have"), formatNames(names))
 	}
 	if volumes.UnmergedCount > 0 {
 		isFormer := map[string]bool{}

@@ -47,7 +47,10 @@ func (s stopSet) hasRole(role config.Role) bool {
 
 // addStopAdvice must follow addProblems.
 func (s *Status) addStopAdvice(source *snapshot) {
-	advisor := stopAdvisor{status: s, source: source, failedLinks: s.listFailedLinks(), partners: map[string][][]*NodeStatus{}, storage: map[string]*controllerrpc.StorageStatus{}}
+	advisor := stopAdvisor{
+		status: s, source: source, failedLinks: s.listFailedLinks(), partners: map[string][][]*NodeStatus{},
+		storage: map[string]*controllerrpc.StorageStatus{},
+	}
 	advisor.replicaSets, _ = s.listReplicaSets(source.placement)
 	advisor.replicaSets = append(advisor.replicaSets, s.listSwitchingSources(source.placement)...)
 	advisor.diskErrors, advisor.hasHeartbeat = map[string]error{}, map[string]bool{}

@@ -84,7 +84,8 @@ func (p *linkProber) findFastTarget(maxLatency, now time.Duration) *target {
 	return nil
 }
 
-// getFasterLatency returns the probe latency of servers that are expected to take the records of slow, which is on a slow link, much sooner. It is negative if none can be.
+// getFasterLatency returns the probe latency of servers that are expected to take the records of slow, which is on a slow link, much sooner.
+// It is negative if none can be.
 func (p *linkProber) getFasterLatency(slow *attempt, now time.Duration) time.Duration {
 	age, partnerLatency := now-slow.startedAt, slow.getMinLatency()
 	if age < minStallDuration {

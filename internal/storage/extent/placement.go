@@ -215,7 +215,8 @@ func (p *placer) startPiece(u *upload, selected *target) record.Address {
 	return reserved.takeAddress(u)
 }
 
-// listUsableTargets returns the open volumes that have all replicas and no failing server: the healthiest first, and of those the ones of class. The order is otherwise random.
+// listUsableTargets returns the open volumes that have all replicas and no failing server: the healthiest first, and of those the ones of class.
+// The order is otherwise random.
 func (p *placer) listUsableTargets(class clustermap.VolumeClass, now time.Duration) (usable []*target) {
 	class = p.findUsedClass(class)
 	for classOffset := range lifetimeClassCount {

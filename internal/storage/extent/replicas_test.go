@@ -80,7 +80,7 @@ func TestVerificationCoversEachOfThreeReplicas(t *testing.T) {
 }
 
 // runWithFallback calls test with open volumes of two copies, of three, and of three that lacks the replica of the last server.
-func runWithFallback(t *testing.T, test func(c *extenttest.Cluster, writeCopies func(copyCount int) clustermap.VolumeID, two, three, fallback clustermap.VolumeID)) {
+func runWithFallback(t *testing.T, test func(c *extenttest.Cluster, writeCopies func(int) clustermap.VolumeID, two, three, fallback clustermap.VolumeID)) {
 	extenttest.Run(t, 1, 3, func(c *extenttest.Cluster) {
 		two, three, fallback := c.AddVolume(0, 1), c.AddVolume(0, 1, 2), c.AddVolume(0, 1)
 		c.ChangeVolume(three, func(volume *clustermap.Volume) { volume.Class = clustermap.ClassVolatile.WithCopyCount(3) })

@@ -81,7 +81,8 @@ func (p *placer) getTargets(class clustermap.VolumeClass, offset int) []*target 
 	return p.targets[(class + clustermap.VolumeClass(offset)).WithCopyCount(class.GetCopyCount())]
 }
 
-// findUsedClass returns class, unless no bucket has its copy count, and no such volume is open. A write that began before that change then takes the other count.
+// findUsedClass returns class, unless no bucket has its copy count, and no such volume is open.
+// A write that began before that change then takes the other count.
 func (p *placer) findUsedClass(class clustermap.VolumeClass) clustermap.VolumeClass {
 	for classOffset := range lifetimeClassCount {
 		if len(p.getTargets(class, classOffset)) > 0 {
