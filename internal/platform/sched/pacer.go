@@ -60,6 +60,7 @@ func (p *BatchPacer) GetDelay(now time.Duration) time.Duration {
 	if !p.isConcurrent {
 		return 0
 	}
-	interval := min(queueingFactor*(p.meanLatency-2*p.baseLatency), time.Duration(cmp.Or(p.EfficientCount, EfficientBatchCount))*p.meanArrivalInterval, maxBatchInterval)
+	fillTime := time.Duration(cmp.Or(p.EfficientCount, EfficientBatchCount)) * p.meanArrivalInterval
+	interval := min(queueingFactor*(p.meanLatency-2*p.baseLatency), fillTime, maxBatchInterval)
 	return max(0, (p.startTime + interval - now).Round(timerResolution))
 }
