@@ -90,6 +90,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [A cache of bodies in the gateway](body-cache.md)
 - [Small costs in the gateway](gateway-small-costs.md)
 - [Pacing batches by their queueing delay](batch-pacing.md)
+- [The owner's cost for each request and for each commit](owner-batches.md)
 - [What an idle process spends](idle-cost.md)
 
 ## Overload

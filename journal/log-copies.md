@@ -90,3 +90,25 @@ These are variants of (a) in three runs on a noisier host, so only large differe
 
 Ten mutants relied on the 600 seeds of `TestRollbackAtAnyMomentIsRefusedOrLosesNoProtectedDecision`. After batches were paced, no seed caught "a copy protects a batch after an unprotected one",
 and the four other mutants of the owner's side were caught by 4, 27, 37 and 48 seeds. Those five now have directed tests. The five mutants of the seal are caught by 31 to 422 seeds.
+
+## Rounds before they are needed
+
+Beside the slow disk and two dead servers, every round needs the slow disk. A busy owner had two to four rounds a second in the path of its answers, and each took two in series: the batches that were put during the first had no copy either.
+
+The model never required that order. A batch may be copied once its dependencies are observed, and a round may run at any time. So `26ea053f` changes no rule:
+
+- **A map** gets its round between its read and its adoption. The process only lags, as it may anyway. A map that moves a shard is adopted at once.
+- **A periodic checkpoint** gets its round before it enters the log.
+- **The limits** of age and size start a round early, while the copying continues.
+- **A slow witness** returned to the list after each penalty, which cost two changes of the list. It now ranks last for five minutes.
+
+`scripts/bench-commit 2/3/8:slow-disk,dead` at 4,000/s, in three alternating runs of two loads of 5 s. The host stalled during the first run of both.
+
+| p99, ms | `767d2957` | `e44dc595` |
+|---|---|---|
+| From one second after the fault | (983), 256, 623 | (1,376), 17, 15 |
+| The next load | (522), 190, 191 | (27), 11, 13 |
+| Rounds of three owners in that load | (121), 60, 59 | (44), 43, 40 |
+
+The checkpoints' rounds are bounded by the shards and their flush period, not by the owners. Each busy owner still runs one for each map, so a witness's load still grows, by about half a call per second for each owner.
+The controller could run that round once for all, and mark the map as observed. That was not built.
