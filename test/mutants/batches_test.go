@@ -6,5 +6,7 @@ func init() {
 			"call.receiver.HandleResult(replies[index], nil)", "call.receiver.HandleResult(replies[0], nil)"),
 		newMutant(15, "a put in a batch does not consult a deleted bucket", "gateway/put.go", " || len(write.deletedBuckets) > 0", "").
 			setTest(gatewayPackage, "TestOutcomesOutlastTheirBucket"),
+		newMutant(17, "a body gets a pointer although its SHA-256 is wrong", "storage/extent/writegroup.go", "verifyErr != nil", "false").
+			setTest("internal/storage/extent", "TestBodyThatFailsItsVerificationGetsNoPointer"),
 	)
 }

@@ -116,7 +116,7 @@ func (*memoryStore) IsRevoked(clustermap.Authorization, clustermap.Permission, o
 func readBody(input *object.PutInput) ([]byte, error) {
 	if input.Conditions.IfMatch == "" {
 		if content, err := input.Body.(*payload).ReadBuffered(); content != nil || err != nil {
-			return bytes.Clone(content), err
+			return bytes.Clone(content), cmp.Or(err, input.Body.(*payload).VerifyBuffered())
 		}
 	}
 	return io.ReadAll(input.Body)

@@ -6,6 +6,7 @@ import (
 
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/eventloop"
+	"tenure/internal/platform/hashbatch"
 	"tenure/internal/platform/sched"
 )
 
@@ -15,6 +16,9 @@ const (
 	// minPipelinedBytes is the size from which a body's MD5 overlaps its transfer.
 	minPipelinedBytes = 4 * hashBlockBytes
 )
+
+// hashQueues hashes the small bodies of one event loop together, once they have been stored.
+type hashQueues struct{ md5, sha256 *hashbatch.Queue }
 
 // hashPipeline hashes one block of a large body in a goroutine while the event loop receives the next. MD5 is
 // serial, and the largest cost of an upload, so it would otherwise add to the upload's time. See journal/body-hashing.md.
@@ -81,6 +85,9 @@ func (p *payload) startPipeline() {
 func (p *payload) stopHashing() {
 	if p.finishPipeline(); p.md5Queue != nil {
 		p.md5Queue.CancelJob(&p.md5Job)
+	}
+	if p.sha256Queue != nil {
+		p.sha256Queue.CancelJob(&p.sha256Job)
 	}
 }
 

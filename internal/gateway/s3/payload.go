@@ -16,7 +16,7 @@ import (
 	"tenure/internal/object"
 	"tenure/internal/object/checksum"
 	"tenure/internal/platform/buffer"
-	"tenure/internal/platform/md5batch"
+	"tenure/internal/platform/hashbatch"
 )
 
 var (
@@ -33,7 +33,7 @@ type payload struct {
 	checksumHashes                         [len(checksumKinds)]hash.Hash
 	chunks                                 chunkReader
 	digest                                 [sha256.Size]byte
-	md5Job                                 md5batch.Job
+	md5Job, sha256Job                      hashbatch.Job
 	fingerprint                            api.BodyFingerprint
 }
 
@@ -47,7 +47,9 @@ type payloadState struct {
 	// pipeline, if set, feeds md5Hash.
 	pipeline *hashPipeline
 	// md5Queue, if set, computes the MD5 in place of md5Hash.
-	md5Queue *md5batch.Queue
+	md5Queue *hashbatch.Queue
+	// sha256Queue is set from ReadBuffered until VerifyBuffered has compared expectedSHA256.
+	sha256Queue *hashbatch.Queue
 	// isStreaming is set once md5Hash and sha256Hash have been reset for this body. Hashing a small body at once needs neither.
 	isStreaming bool
 	// contentHash is set by RequireSHA256.
@@ -248,7 +250,7 @@ func (p *payload) Read(data []byte) (int, error) {
 	return count, nil
 }
 
-// ReadBuffered returns the whole body, once it is verified. The bytes are valid until the store returns.
+// ReadBuffered returns the whole body, which is verified only once VerifyBuffered has succeeded. The bytes are valid until the store has its result.
 // It returns nil and no error if the body has not been received whole. Read must then be used.
 func (p *payload) ReadBuffered() ([]byte, error) {
 	r := p.request
@@ -256,8 +258,9 @@ func (p *payload) ReadBuffered() ([]byte, error) {
 	if p.readCount > 0 || p.err != nil || r.body != nil || p.size <= 0 || p.size > int64(len(data)) {
 		return nil, nil
 	}
+	queues := &r.server.hashQueues[r.server.loops.GetLoopIndex()]
 	if p.expectedMD5 == nil { // Nothing needs the MD5 before the body is stored, so it is computed with those of the whole batch.
-		p.md5Queue = &r.server.md5Queues[r.server.loops.GetLoopIndex()]
+		p.md5Queue = queues.md5
 	} else {
 		p.startStreaming()
 	}
@@ -265,16 +268,30 @@ func (p *payload) ReadBuffered() ([]byte, error) {
 		data = p.decodeReceived()
 	} else {
 		r.received.offset, p.readCount = len(data), int64(len(data))
+		if p.expectedSHA256 != nil {
+			p.sha256Queue = queues.sha256
+			p.sha256Queue.AddJob(&p.sha256Job, data)
+		}
 		p.updateHashes(data)
 		p.err = cmp.Or(p.verifyDigests(), io.EOF)
 	}
 	if !errors.Is(p.err, io.EOF) {
-		return nil, p.err
+		return nil, cmp.Or(p.VerifyBuffered(), p.err)
 	}
 	if p.md5Queue != nil {
 		p.md5Queue.AddJob(&p.md5Job, data)
 	}
 	return data, nil
+}
+
+// VerifyBuffered makes the check that ReadBuffered has left, so that the bodies of a batch are hashed together. It never waits.
+func (p *payload) VerifyBuffered() error {
+	queue := p.sha256Queue
+	if p.sha256Queue = nil; queue == nil || bytes.Equal(queue.GetDigest(&p.sha256Job), p.expectedSHA256) {
+		return nil
+	}
+	p.err = errPayloadHash
+	return p.err
 }
 
 // decodeReceived replaces the received bytes with their content, without the aws-chunked framing. It sets p.err.
@@ -302,10 +319,8 @@ func (p *payload) updateHashes(data []byte) {
 	} else if p.md5Queue == nil {
 		p.md5Hash.Write(data)
 	}
-	if p.expectedSHA256 != nil && p.isStreaming {
+	if p.expectedSHA256 != nil && p.sha256Queue == nil {
 		p.sha256Hash.Write(data)
-	} else if p.expectedSHA256 != nil {
-		p.digest = sha256.Sum256(data)
 	}
 	if p.checksumHash != nil {
 		p.checksumHash.Write(data)
@@ -329,10 +344,7 @@ func (p *payload) verifyDigests() error {
 	if p.size >= 0 && p.size != object.UnknownSize && p.readCount != p.size {
 		return errIncompleteBody
 	}
-	if p.expectedSHA256 != nil && p.isStreaming {
-		p.sha256Hash.Sum(p.digest[:0])
-	}
-	if p.expectedSHA256 != nil && !bytes.Equal(p.digest[:], p.expectedSHA256) {
+	if p.expectedSHA256 != nil && p.sha256Queue == nil && !bytes.Equal(p.sha256Hash.Sum(p.digest[:0]), p.expectedSHA256) {
 		return errPayloadHash
 	}
 	if p.checksumHash != nil {
@@ -356,7 +368,7 @@ func (p *payload) GetDigests() ([md5.Size]byte, object.Checksum) {
 		result = object.Checksum{Algorithm: p.checksumKind.algorithm, Value: p.checksumHash.Sum(nil)}
 	}
 	if p.md5Queue != nil {
-		return p.md5Queue.GetDigest(&p.md5Job), result
+		return [md5.Size]byte(p.md5Queue.GetDigest(&p.md5Job)), result
 	}
 	p.startStreaming()
 	return [md5.Size]byte(p.md5Hash.Sum(p.digest[:0])), result

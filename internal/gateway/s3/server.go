@@ -16,8 +16,8 @@ import (
 	"tenure/internal/gateway/http1"
 	"tenure/internal/gateway/sts"
 	"tenure/internal/platform/eventloop"
+	"tenure/internal/platform/hashbatch"
 	"tenure/internal/platform/logging"
-	"tenure/internal/platform/md5batch"
 	"tenure/internal/platform/prefetch"
 	"tenure/internal/platform/sched"
 )
@@ -38,7 +38,7 @@ type Server struct {
 	options       Options
 	logger        *slog.Logger
 	requestPool   prefetch.Pool[request]
-	md5Queues     [sched.MaxLoopCount]md5batch.Queue
+	hashQueues    [sched.MaxLoopCount]hashQueues
 
 	requestCount atomic.Int64
 	// pipelineCount counts the hashPipelines, and hashingCount their goroutines.
@@ -52,6 +52,9 @@ type Server struct {
 // Requests run on loops, so service must block only through loops as its sched.Runtime.
 func NewServer(service *api.Service, loops *eventloop.Pool, options Options, logger *slog.Logger) *Server {
 	server := &Server{service: service, loops: loops, options: options, logger: logger, startedAt: time.Now()}
+	for index := range server.hashQueues {
+		server.hashQueues[index] = hashQueues{md5: hashbatch.NewQueue(hashbatch.MD5), sha256: hashbatch.NewQueue(hashbatch.SHA256)}
+	}
 	server.Server = http1.NewServer(server, service.GetMemoryBudget(), loops, options.Options, logger)
 	server.authenticator.proxyTerminatesTLS, server.operations = options.ProxyTerminatesTLS, newOperations()
 	server.sts = sts.NewServer(service, loops, logger)

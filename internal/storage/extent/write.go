@@ -61,8 +61,10 @@ func (c *Client) StartWrite(body io.Reader, size int64, class clustermap.VolumeC
 
 // bufferedBody is a body that may already be in memory.
 type bufferedBody interface {
-	// ReadBuffered returns all bytes, verified as at io.EOF and valid until the write has its result. If it returns nil and no error, Read must be used.
+	// ReadBuffered returns all bytes, which are valid until the write has its result. If it returns nil and no error, Read must be used.
 	ReadBuffered() ([]byte, error)
+	// VerifyBuffered returns the error that Read would have in place of io.EOF. It follows the append, and nobody gets a pointer to bytes that fail it.
+	VerifyBuffered() error
 }
 
 // loadBody reserves the memory of write, and sets its data and its checksum.

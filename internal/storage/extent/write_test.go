@@ -201,6 +201,7 @@ type bufferedReader struct {
 }
 
 func (r bufferedReader) ReadBuffered() ([]byte, error) { return r.data, r.err }
+func (bufferedReader) VerifyBuffered() error           { return nil }
 
 func TestBufferedBodyIsStoredWithoutARead(t *testing.T) {
 	errDigest := errors.New("digest mismatch")

@@ -119,6 +119,11 @@ func (g *writeGroup) failExpiredWrites(now time.Duration) {
 
 // finishWrite returns the weight that the caller must release.
 func (g *writeGroup) finishWrite(write *batchedWrite, err error) (weight int64) {
+	if write.received == nil {
+		if verifyErr := write.body.(bufferedBody).VerifyBuffered(); verifyErr != nil {
+			err = fmt.Errorf("read the body: %w", verifyErr)
+		}
+	}
 	var piece object.Piece
 	if err == nil {
 		piece = object.Piece{

@@ -2,6 +2,7 @@ package extent_test
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -58,5 +59,28 @@ func TestWritesOfOneBatchKeepTheirOwnDeadlines(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, bodies[index], stored)
 		}
+	})
+}
+
+// unverifiedReader fails only after its append.
+type unverifiedReader struct {
+	bufferedReader
+	verifyErr error
+}
+
+func (r unverifiedReader) VerifyBuffered() error { return r.verifyErr }
+
+func TestBodyThatFailsItsVerificationGetsNoPointer(t *testing.T) {
+	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		errs, results := []error{errors.New("wrong digest"), nil}, make([]recordedPiece, 2)
+		for index, err := range errs {
+			c.Client.StartWrite(unverifiedReader{bufferedReader{data: c.GenerateData(10)}, err}, 10, 0, time.Hour, &results[index])
+		}
+		c.Sleep(time.Second)
+		require.ErrorIs(t, results[0].err, errs[0])
+		require.Zero(t, results[0].piece)
+		require.NoError(t, results[1].err)
+		require.EqualValues(t, 10, results[1].piece.Length)
 	})
 }

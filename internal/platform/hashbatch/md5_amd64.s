@@ -1,29 +1,13 @@
-#include "textflag.h"
+#include "lanes_amd64.h"
 
 // Y0 to Y3 hold the state, and R13 points to the 16 words of the block. Each of these vectors has one word of each of the 8 lanes.
 
-// LOAD_WORDS transposes 16 bytes at offset of each lane's block into four words.
 #define LOAD_WORDS(offset) \
-	VMOVDQU     offset(AX)(CX*1), X4;          \
-	VMOVDQU     offset(BX)(CX*1), X5;          \
-	VMOVDQU     offset(SI)(CX*1), X6;          \
-	VMOVDQU     offset(DI)(CX*1), X7;          \
-	VINSERTI128 $1, offset(R8)(CX*1), Y4, Y4;  \
-	VINSERTI128 $1, offset(R9)(CX*1), Y5, Y5;  \
-	VINSERTI128 $1, offset(R10)(CX*1), Y6, Y6; \
-	VINSERTI128 $1, offset(R11)(CX*1), Y7, Y7; \
-	VPUNPCKLDQ  Y5, Y4, Y8;                    \
-	VPUNPCKHDQ  Y5, Y4, Y4;                    \
-	VPUNPCKLDQ  Y7, Y6, Y5;                    \
-	VPUNPCKHDQ  Y7, Y6, Y6;                    \
-	VPUNPCKLQDQ Y5, Y8, Y7;                    \
-	VPUNPCKHQDQ Y5, Y8, Y8;                    \
-	VPUNPCKLQDQ Y6, Y4, Y5;                    \
-	VPUNPCKHQDQ Y6, Y4, Y4;                    \
-	VMOVDQA     Y7, (8*offset)(R13);           \
-	VMOVDQA     Y8, (8*offset+32)(R13);        \
-	VMOVDQA     Y5, (8*offset+64)(R13);        \
-	VMOVDQA     Y4, (8*offset+96)(R13)
+	TRANSPOSE_WORDS(offset);         \
+	VMOVDQA Y8, (8*offset)(R13);     \
+	VMOVDQA Y9, (8*offset+32)(R13);  \
+	VMOVDQA Y10, (8*offset+64)(R13); \
+	VMOVDQA Y11, (8*offset+96)(R13)
 
 // A step computes a = b + rotate(a + function(b, c, d) + word + sines[index], shift). Only the operations on b wait for the previous step.
 #define ADD_INPUT(a, word, index) \
@@ -81,23 +65,15 @@
 	FOUR_STEPS(I, 56, 8, 15, 6, 13, 6, 10, 15, 21); \
 	FOUR_STEPS(I, 60, 4, 11, 2, 9, 6, 10, 15, 21)
 
-// LOAD_STATE takes the argument blocks in CX, and states in R12. CX then counts the bytes of each lane.
+// LOAD_STATE takes the argument blocks in CX, and states in R12.
 #define LOAD_STATE \
-	MOVQ    0(CX), AX;   \
-	MOVQ    8(CX), BX;   \
-	MOVQ    16(CX), SI;  \
-	MOVQ    24(CX), DI;  \
-	MOVQ    32(CX), R8;  \
-	MOVQ    40(CX), R9;  \
-	MOVQ    48(CX), R10; \
-	MOVQ    56(CX), R11; \
+	LOAD_LANES;          \
 	VMOVDQU 0(R12), Y0;  \
 	VMOVDQU 32(R12), Y1; \
 	VMOVDQU 64(R12), Y2; \
 	VMOVDQU 96(R12), Y3; \
 	LEAQ    31(SP), R13; \
-	ANDQ    $~31, R13;   \
-	XORQ    CX, CX
+	ANDQ    $~31, R13
 
 #define HASH_BLOCK(F, G, H, I) \
 	LOAD_WORDS(0);         \
@@ -122,8 +98,8 @@
 	VMOVDQU Y3, 96(R12); \
 	VZEROUPPER
 
-// func hashBlocksAVX512(states *[4][8]uint32, blocks *[8]*byte, length int, sines *[64]uint32)
-TEXT ·hashBlocksAVX512(SB), 0, $544-32
+// func hashMD5AVX512(states *[8][8]uint32, blocks *[8]*byte, length int, sines *[64]uint32)
+TEXT ·hashMD5AVX512(SB), 0, $544-32
 	MOVQ states+0(FP), R12
 	MOVQ blocks+8(FP), CX
 	MOVQ sines+24(FP), DX
@@ -136,8 +112,8 @@ block:
 	STORE_STATE
 	RET
 
-// func hashBlocksAVX2(states *[4][8]uint32, blocks *[8]*byte, length int, sines *[64]uint32)
-TEXT ·hashBlocksAVX2(SB), 0, $544-32
+// func hashMD5AVX2(states *[8][8]uint32, blocks *[8]*byte, length int, sines *[64]uint32)
+TEXT ·hashMD5AVX2(SB), 0, $544-32
 	MOVQ states+0(FP), R12
 	MOVQ blocks+8(FP), CX
 	MOVQ sines+24(FP), DX
