@@ -77,6 +77,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 ## Speed of small requests
 
 - [The gateway's CPU time for a small request](small-requests.md)
+- [Small requests advance with their batches](batched-requests.md)
 - [The HTTP server](http-server.md)
 - [Event loops in the gateway](event-loops.md)
 - [Run to completion in every role](run-to-completion.md)

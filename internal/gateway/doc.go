@@ -3,30 +3,31 @@
 //
 // # The path of a write
 //
-// One task of one event loop serves a client's connection, and so a whole request.
-// It waits three times, and each wait suspends only that task:
+// A small put is pooled state that advances with its batches (put.go). Only a batch has a task and a timer.
 //
-//  1. Package s3 reads the request, verifies its signature, and hashes its body.
-//     Package extent copies the body into the loop's open batch.
-//  2. Once the loop has read all that is ready, it sends the batch to two storage
-//     servers as one append. The task waits until both have synced it (P1).
-//  3. The task sends the pointer to the key's owner, and waits for the outcome. All
-//     pointers of a batch leave in the same turn, so each owner gets one write.
-//     Through a handoff, the task resends the same request ID (P4, P5).
+//  1. The connection borrows a task, in which package s3 reads the request and verifies its signature.
+//     StartPut admits it, and adds its body to the open batch of package extent. The connection gives up the task.
+//  2. Once the loop has read all that is ready, it sends the batch to the storage
+//     servers as one append. When they have synced it (P1), its bodies are hashed together.
+//  3. Their pointers leave in one call to each owner.
+//  4. The connection borrows a task again, and writes the response.
+//
+// A step that must wait keeps the task that it has, as for admission or for the rest of a body. A put that its batch does
+// not answer continues in a new task, which resends the same request ID through a handoff (P4, P5).
 //
 // A replace that is expected to fail asks the owner first, and stores no body
 // (contentionTable). A body above 256 KiB is sent in pipelined chunks of its own.
 //
 // # The path of a read
 //
-// The task asks the owner for the current version, and never caches that answer
-// (P3). It then takes the body from the cache, which is keyed by the immutable
-// pointer, or from one storage server, with a hedge to the other.
+// The lookups of one turn share one call to each owner (lookup.go), whose answer is never
+// cached (P3). The body comes from the cache, which is keyed by the immutable pointer,
+// or from the replica with fewer pending reads, with a hedge to the other.
 //
 // # Threads
 //
 //   - Each event loop owns its clients' sockets, and its own connections to other nodes.
-//     A client has a task only while it has a request.
+//     A client has a task only while its request runs, or waits for something other than a batch.
 //   - The first loop also accepts clients. A goroutine dials each new connection to a node.
 //   - Background goroutines follow the cluster map, send heartbeats and upload reports,
 //     retry slow appends, renew the holds of downloads, and write the access log.
@@ -42,6 +43,6 @@
 //
 // Code on the request path waits only through sched.Runtime or on its own connection.
 // A channel, a sleep, a file or a mutex that is held across a wait would stall every
-// client of the loop. The completion of a call runs inside the task that reads the
-// connection, and must not wait at all.
+// client of the loop. The completion of a call, and a sched.Receiver, run in a task
+// that serves other requests too, and must not wait at all.
 package gateway

@@ -109,6 +109,8 @@ func (d *memoryData) OpenLimited(pieces []object.Piece, offset, length int64, _ 
 	return d.Open(pieces, offset, length)
 }
 
+func (*memoryData) OpenCached([]object.Piece, int64, int64) io.ReadCloser { return nil }
+
 func (*memoryData) CheckOutage(time.Duration) error { return nil }
 
 func (d *memoryData) CacheBody(piece object.Piece, body []byte) {

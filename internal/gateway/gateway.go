@@ -52,6 +52,8 @@ type DataStore interface {
 	StartWrite(body io.Reader, size int64, class clustermap.VolumeClass, deadline time.Duration, receiver sched.Receiver[object.Piece])
 	// Open reads the first bytes of the range before it returns.
 	Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error)
+	// OpenCached is Open for a body in the cache, and returns nil for any other.
+	OpenCached(pieces []object.Piece, offset, length int64) io.ReadCloser
 	// OpenLimited is Open, with a step of limiter for each read of the storage servers. limiter may be nil.
 	OpenLimited(pieces []object.Piece, offset, length int64, limiter flow.TransferLimiter) (io.ReadCloser, error)
 	// CheckOutage fails a write that has waited since waitStart, if an earlier one has timed out meanwhile.

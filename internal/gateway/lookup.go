@@ -106,7 +106,12 @@ func (l *pendingLookup) decodeVersion(reply *metadatarpc.Reply) (*object.Object,
 	if reply.HotBody != nil {
 		g.data.CacheBody(reply.HotBody.Piece, reply.HotBody.Bytes)
 	}
-	version := &object.Object{Writer: reply.Writer}
+	storage := new(struct {
+		version object.Object
+		pieces  [1]object.Piece
+	})
+	version := &storage.version
+	version.Writer, version.Pieces = reply.Writer, storage.pieces[:0]
 	if _, err := version.UnmarshalMsg(reply.Object); err != nil {
 		return nil, fmt.Errorf("decode the entry of bucket=%q key=%q: %w", l.name.Bucket, l.name.Key, err)
 	}

@@ -26,6 +26,9 @@ func (g *Gateway) openVersion(name object.Name, version *object.Object, offset, 
 
 // DownloadObject is OpenObject for the client of input. The reader proceeds at the pace of the flow control.
 func (g *Gateway) DownloadObject(input object.LookupInput, version *object.Object, offset, length int64) (io.ReadCloser, error) {
+	if cached := g.data.OpenCached(version.Pieces, offset-version.PiecesOffset, length); cached != nil { // It needs no storage server, and so no permit.
+		return cached, nil
+	}
 	tenant := flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket}
 	switch {
 	case !g.data.IsReachable(version.Pieces):

@@ -13,6 +13,9 @@
 // Each operation authorizes itself, and overwrites the Caller of its input, so a front end cannot reach the Store with a
 // permission that it has not checked. The latest decision is remembered, so step 3 costs nothing twice.
 //
+// StartPut and StartLookup do not wait for their results. A front end that starts many in one task of an event loop, as for
+// a batch of its protocol, gets shared appends and one call to each owner.
+//
 // A Request is a value that its front end keeps, and that allocates nothing. The package waits only through
 // its Store and sched.Runtime, so it runs in a task of an event loop, in a goroutine, and in the simulator.
 package api

@@ -77,6 +77,11 @@ func (c *Connection) BeginResponse(now time.Time, timeout time.Duration, timer *
 	return output
 }
 
+// WriteHeadAndContent bypasses the empty result of BeginResponse, and so a copy. It requires a connection without TLS.
+func (c *Connection) WriteHeadAndContent(head, content []byte) error {
+	return c.socket.WriteSegments([][]byte{head, content})
+}
+
 // EndResponse flushes and releases output, the result of BeginResponse. An error of output is permanent, so it is reported here.
 func (c *Connection) EndResponse(output *bufio.Writer) error {
 	err := output.Flush()

@@ -8,20 +8,25 @@ import (
 	"tenure/internal/platform/buffer"
 )
 
-// maxWriteBytes is the most content that is written under one deadline.
-const maxWriteBytes = 256 << 10
+const (
+	// maxWriteBytes is the most content that is written under one deadline.
+	maxWriteBytes = 256 << 10
+	// minUncopiedBytes is the size from which content follows its head in one vectored write, and is not copied behind it.
+	minUncopiedBytes = 8 << 10
+)
 
-// sendContent sends and closes the response's content, under the http1.TransferTimer's deadlines.
-func (r *request) sendContent(output *bufio.Writer) error {
+// sendContent sends head, and sends and closes the response's content, under the http1.TransferTimer's deadlines.
+func (r *request) sendContent(output *bufio.Writer, head []byte) error {
 	content := r.response.content
 	defer content.Close()
-	r.output = output
+	r.output, r.unsentHead = output, head
 	var scratch *buffer.Buffer
 	if _, ok := content.(io.WriterTo); !ok {
 		scratch = buffer.Allocate(int(min(r.response.contentLength, maxWriteBytes)))
 		defer scratch.Release()
 	}
 	count, err := io.CopyBuffer((*contentWriter)(r), content, scratch.GetBytes())
+	(*contentWriter)(r).bufferHead()
 	r.server.counters.sentBytes.Add(uint64(count))
 	if err == nil && count != r.response.contentLength {
 		return fmt.Errorf("the content has %d bytes, expected %d", count, r.response.contentLength)
@@ -33,7 +38,10 @@ func (r *request) sendContent(output *bufio.Writer) error {
 type contentWriter request
 
 func (c *contentWriter) Write(data []byte) (total int, err error) {
-	if len(data) <= c.output.Available() {
+	if len(data) < minUncopiedBytes || c.peer.UsesTLS {
+		c.bufferHead()
+	}
+	if c.unsentHead == nil && len(data) <= c.output.Available() {
 		return c.output.Write(data)
 	}
 	for total < len(data) && err == nil {
@@ -41,9 +49,25 @@ func (c *contentWriter) Write(data []byte) (total int, err error) {
 			return total, err
 		}
 		var count int
-		count, err = c.output.Write(data[total:min(total+maxWriteBytes, len(data))])
+		count, err = c.writePart(data[total:min(total+maxWriteBytes, len(data))])
 		c.timer.EndTransfer(count)
 		total += count
 	}
 	return total, err
+}
+
+func (c *contentWriter) writePart(part []byte) (int, error) {
+	head := c.unsentHead
+	if c.unsentHead = nil; head == nil {
+		return c.output.Write(part)
+	}
+	if err := c.connection.WriteHeadAndContent(head, part); err != nil {
+		return 0, err
+	}
+	return len(part), nil
+}
+
+func (c *contentWriter) bufferHead() {
+	_, _ = c.output.Write(c.unsentHead)
+	c.unsentHead = nil
 }

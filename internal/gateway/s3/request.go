@@ -63,8 +63,10 @@ type requestState struct {
 	holdsReadBuffer bool
 	progress        progressReport
 	// isBodyBroken is set once a read of body has failed.
-	isBodyBroken          bool
-	output                *bufio.Writer
+	isBodyBroken bool
+	output       *bufio.Writer
+	// unsentHead is that of a response whose content has not begun.
+	unsentHead            []byte
 	timer                 http1.TransferTimer
 	startedAt, finishedAt time.Time
 

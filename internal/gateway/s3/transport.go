@@ -176,10 +176,9 @@ func (r *request) sendResponse(c *http1.Connection, frame framing, timeout time.
 		length = int64(len(r.response.document.text))
 	}
 	output := c.BeginResponse(now, timeout, &r.timer)
-	_, _ = output.Write(r.response.appendHead(output.AvailableBuffer(), now, length, frame))
-	if r.response.content != nil {
-		err = r.sendContent(output)
-	} else if !isHead {
+	if head := r.response.appendHead(output.AvailableBuffer(), now, length, frame); r.response.content != nil {
+		err = r.sendContent(output, head)
+	} else if _, _ = output.Write(head); !isHead {
 		_, _ = output.Write(r.response.document.text)
 	}
 	return cmp.Or(err, c.EndResponse(output))

@@ -53,13 +53,15 @@ func (c *bodyCache) getShard(piece object.Piece) *cacheShard {
 }
 
 // getBody returns a read-only body, or nil.
-func (c *bodyCache) getBody(piece object.Piece) []byte {
+func (c *bodyCache) getBody(piece object.Piece, countsMiss bool) []byte {
 	shard := c.getShard(piece)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	entry := shard.entries[piece]
 	if entry == nil {
-		shard.missCount++
+		if countsMiss {
+			shard.missCount++
+		}
 		return nil
 	}
 	shard.hitCount++

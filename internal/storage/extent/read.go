@@ -82,9 +82,7 @@ func (c *Client) OpenLimited(pieces []object.Piece, offset, length int64, limite
 		if err != nil {
 			return nil, err
 		}
-		reader := &memoryReader{}
-		reader.Reset(body[offset : offset+length])
-		return reader, nil
+		return newMemoryReader(body[offset : offset+length]), nil
 	}
 	reader := &streamReader{client: c, limiter: limiter, pieces: pieces, offset: offset, unrequestedBytes: length}
 	err := reader.loadSegment()
@@ -99,8 +97,19 @@ func (c *Client) OpenLimited(pieces []object.Piece, offset, length int64, limite
 	return reader, nil
 }
 
+// OpenCached is Open for a body in the cache, and returns nil for any other. It never waits.
+func (c *Client) OpenCached(pieces []object.Piece, offset, length int64) io.ReadCloser {
+	if len(pieces) != 1 || !c.cache.isCacheable(pieces[0]) || offset < 0 || length <= 0 || length > pieces[0].Length-offset {
+		return nil
+	}
+	if body := c.cache.getBody(pieces[0], false); body != nil {
+		return newMemoryReader(body[offset : offset+length])
+	}
+	return nil
+}
+
 func (c *Client) readCached(piece object.Piece) ([]byte, error) {
-	if body := c.cache.getBody(piece); body != nil {
+	if body := c.cache.getBody(piece, true); body != nil {
 		return body, nil
 	}
 	whole := segment{piece: piece, length: piece.Length}
@@ -122,6 +131,12 @@ func (c *Client) readCached(piece object.Piece) ([]byte, error) {
 }
 
 type memoryReader struct{ bytes.Reader }
+
+func newMemoryReader(data []byte) *memoryReader {
+	reader := &memoryReader{}
+	reader.Reset(data)
+	return reader
+}
 
 func (*memoryReader) Close() error { return nil }
 
