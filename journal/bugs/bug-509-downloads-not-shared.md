@@ -37,10 +37,12 @@ It still got 24%, and `TestOneDownloadGetsItsAccessKeysShare` requires 40%. A tr
 | None | 87 | 28 | about 140 |
 | A read goes to the replica with fewer of this gateway's reads pending. With a random choice, one disk had a queue of 170 ms while two idled | 121 | 40 | 171 |
 | The unloaded latency is the lowest of its samples. Their mean was 25 to 60 ms for a disk that takes 16, since they queue behind one another | 100 | 54 | 171 |
-| The queue of 4 MiB shrinks while an access key starts less than 0.9 of an equal share | 55% | 45%, in each of eight seeds | 168 to 171 |
+| The queue of 4 MiB shrinks while an access key starts less than 0.87 of an equal share | 56% | 43 to 44% in eight seeds | 168 to 171 |
 
 The total is then 0.83 to 0.89 of the capacity, which is still above the total before. A fixed queue of 2 MiB gave 40 to 46% too, but also costs tenants that have their share.
 Shrinking the queue on the path with a delay of 150 ms left 0.68 of the capacity and gained nothing, so the reduction now falls as the limit grows. That path keeps 0.84 to 0.87.
 
 Only the largest steps count for the unloaded latency, or an object's short last step would understate it on a slow link. That first left the other key 20 to 34% in most seeds:
 many short steps in flight raised the estimate, and the higher limit then prevented new samples. So a measurement now also limits the steps to four, and any large step may lower the estimate.
+
+With the short queue, four downloads then got 62%: a tenant without waiters forgot its latest turn, and was served as soon as it had one again. It now waits a turn unless it is below its share, and gets 50%.

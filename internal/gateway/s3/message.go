@@ -42,7 +42,9 @@ type message struct {
 
 // reset keeps the storage of the slices.
 func (m *message) reset() {
-	*m = message{headers: m.headers[:0], fieldTable: fieldTable{fieldValues: m.fieldValues[:0]}, userMetadata: m.userMetadata[:0], query: m.query[:0], arena: m.arena[:0]}
+	*m = message{
+		headers: m.headers[:0], fieldTable: fieldTable{fieldValues: m.fieldValues[:0]}, userMetadata: m.userMetadata[:0], query: m.query[:0], arena: m.arena[:0],
+	}
 }
 
 // hasFraming reports whether a header delimits the body. Without one, a body would be taken for the next request.

@@ -188,6 +188,12 @@ func (g *Gate) addWaiter(permit *Permit, kind entryKind) *waiter {
 	if added.queue = &added.share.continuing; kind == entryStarting {
 		added.queue, added.arrival = &added.share.starting, g.refusable.PushBack(added)
 	}
+	// A tenant without waiters has forgotten its latest turn. One with few transfers often has none, and would get more turns than the others.
+	if permit.IsTransferStep && !g.steps.isBelowShare(permit.Tenant) {
+		for node := added.share; node.parent != nil && node.waitingCost == 0; node = node.parent {
+			node.skipCount = permit.Cost - 1
+		}
+	}
 	added.element = added.queue.PushBack(added)
 	g.waitingCost += permit.Cost
 	added.share.addWaitingCost(permit.Cost)

@@ -8,8 +8,9 @@ import (
 const (
 	// spareStepCost is the queue that competing transfers keep at their destination: four steps of 1 MiB, which one transfer can have in flight.
 	spareStepCost, spareStepCount = 132, 4
-	// The queue shrinks, down to minQueueCost, while a tenant starts less than targetShare of an equal share. queueGain is its change for each unit of cost and of that shortfall.
-	minQueueCost, targetShare, queueGain = 32, 0.9, 0.25
+	// The queue shrinks, down to minQueueCost, while a tenant starts less than targetShare of an equal share.
+	// queueGain is its change for each unit of cost and of that shortfall.
+	minQueueCost, targetShare, queueGain = 32, 0.87, 0.25
 	// baseRoundTrips is the least lifetime of a base latency in round trips. Measuring it again leaves a long path idle for about three.
 	baseRoundTrips = 64
 )
@@ -28,7 +29,8 @@ type stepWindow struct {
 	size float64
 	// queueReduction is the part of spareStepCost that is not queued, for the sake of a tenant whose few steps would wait behind it.
 	queueReduction float64
-	// latency is the mean of the latest round trip. baseLatency is the lowest of the largest steps, which have baseCost, since its latest measurement began. Both are in nanoseconds.
+	// latency is the mean of the latest round trip. baseLatency is the lowest of the largest steps, which have baseCost,
+	// since its latest measurement began. Both are in nanoseconds.
 	latency, baseLatency, baseCost float64
 	// A measurement begins at baseExpiry, and limits the steps until enough have completed. measuredCost is the cost of those.
 	baseExpiry   time.Duration
