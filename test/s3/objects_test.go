@@ -19,7 +19,7 @@ import (
 func TestObjects(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *fixture){
 		"sizes and ranges": testSizesAndRanges, "metadata": testMetadata, "checksums": testChecksums, "conditions": testConditions,
-		"copy": testCopy, "delete objects": testDeleteObjects, "presigned": testPresigned, "bucket": testBucket,
+		"payload hashes": testPayloadHashes, "copy": testCopy, "delete objects": testDeleteObjects, "presigned": testPresigned, "bucket": testBucket,
 		"bucket with uploads": testBucketDeletionAbortsUploads, "lifecycle": testLifecycle, "lifecycle limits": testLifecycleLimits,
 	})
 }
