@@ -13,7 +13,7 @@ const maxBurstWait = 1500 * time.Millisecond
 
 // requireBurstServed starts count calls at once, as part of a burst that began at startedAt. A call may get SlowDown only
 // if the burst, with the repetitions of such calls, lasts for longer than maxBurstWait. Every call then succeeds in the end.
-func requireBurstServed(t *testing.T, startedAt time.Time, count int, call func(index int) string) {
+func requireBurstServed(t testing.TB, startedAt time.Time, count int, call func(index int) string) {
 	t.Helper()
 	isRefused := make([]bool, count)
 	counts := runConcurrently(count, func(index int) string {

@@ -50,9 +50,7 @@ func (f *fixture) createDeletedRanges(directories ...string) (liveKeys map[strin
 		f.Restart(process)
 		f.WaitForBalance()
 	}
-	require.Equal(f.t, map[string]int{"OK": len(deletedKeys)}, runConcurrently(len(deletedKeys), func(index int) string {
-		return getCode(f.deleteObject(deletedKeys[index], ""))
-	}))
+	requireBurstServed(f.t, time.Now(), len(deletedKeys), func(index int) string { return getCode(f.deleteObject(deletedKeys[index], "")) })
 	return liveKeys
 }
 
