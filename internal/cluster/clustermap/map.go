@@ -86,7 +86,7 @@ type Map struct {
 	Buckets      []Bucket // Sorted by ID.
 	NextBucketID BucketID
 	AccessKeys   []AccessKey // Sorted by ID.
-	Roles        []Role      `msg:",omitempty"` // Sorted by Name.
+	Roles        []Role      // Sorted by Name.
 	// RevokedAt is the version of the last map that may have withdrawn a secret, a grant or a public prefix (R30).
 	RevokedAt Version `msg:",omitempty"`
 	// SealedLogs lists, in ascending order, the sealed incarnations whose logs are not deleted yet.

@@ -3214,10 +3214,6 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Roles == nil {
-		zb0001Len--
-		zb0001Mask |= 0x40000
-	}
 	if z.RevokedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000
@@ -3344,16 +3340,14 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
-			// string "Roles"
-			o = append(o, 0xa5, 0x52, 0x6f, 0x6c, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Roles)))
-			for za0006 := range z.Roles {
-				o, err = z.Roles[za0006].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Roles", za0006)
-					return
-				}
+		// string "Roles"
+		o = append(o, 0xa5, 0x52, 0x6f, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Roles)))
+		for za0006 := range z.Roles {
+			o, err = z.Roles[za0006].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Roles", za0006)
+				return
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
