@@ -110,6 +110,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 ## Tests and measurements
 
 - [Simulation: design and the bugs that it found](simulation.md)
+- [Races in the tests of real processes](races-in-tests.md)
 - [Closing the gaps in the proofs](proofs.md)
 - [An independent audit of the promises](audit.md)
 - [The load generator](load-generator.md)
