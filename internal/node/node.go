@@ -90,7 +90,7 @@ func Run(settings *config.Config, self config.Node, arguments Arguments, signals
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	go p.borrowIdleCores(ctx, plan)
+	go p.followLoad(ctx, plan)
 	running, err := p.startOnDirectory(ctx)
 	if err != nil {
 		return err

@@ -87,11 +87,11 @@ func getMaxLoopCount(role config.Role) int {
 	}
 }
 
-func (p *process) borrowIdleCores(ctx context.Context, plan cores.Plan) {
-	if len(plan.SpareCores) == 0 {
+func (p *process) followLoad(ctx context.Context, plan cores.Plan) {
+	if plan.Partition == nil {
 		return
 	}
-	if err := cores.BorrowIdleCores(ctx, plan, p.loops); err != nil {
+	if err := cores.FollowLoad(ctx, plan, p.Endpoint, p.loops); err != nil {
 		p.Logger.Warn("the kernel refused a scheduling setting, which costs only speed", "error", err)
 	}
 }

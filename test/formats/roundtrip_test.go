@@ -25,6 +25,7 @@ import (
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/metadata/usage"
 	"tenure/internal/node/admin"
+	"tenure/internal/node/cores"
 	"tenure/internal/object"
 	"tenure/internal/storage/storagerpc"
 )
@@ -76,7 +77,7 @@ func listMessages() []codec {
 		&backendrpc.AcceptLossRequest{}, &witness.Record{}, &witness.Announcement{}, &witness.ExchangeRequest{}, &witness.ExchangeReply{},
 		&logwitness.AppendRequest{}, &logwitness.List{}, &logwitness.LogRequest{}, &logwitness.ObservedReply{}, &logwitness.ReadReply{}, &backendrpc.BootToken{},
 		&backendrpc.ScrubPosition{}, &collector.Usage{}, &commitlog.Checkpoint{}, &usage.BucketSize{}, &usage.Histogram{}, &usage.Table{},
-		&mapstore.Recovery{}, &admin.NodeReport{}, &admin.ProbeRequest{}, &session.Session{},
+		&mapstore.Recovery{}, &admin.NodeReport{}, &admin.ProbeRequest{}, &cores.Claim{}, &session.Session{},
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package cores divides a machine's cores among the nodes that run on it.
 //
 // Linux wakes a server on the core of the gateway that sent it a batch. The two then wait for each other
-// while another core is idle. So gateways get cores of their own. journal/core-placement.md has the measurements.
+// while another core is idle. So gateways get cores of their own, whose number follows the load. journal/core-placement.md has the measurements.
 package cores
 
 import (
@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"tenure/internal/node/config"
+	"tenure/internal/platform/rpc"
 )
 
 const (
@@ -16,16 +17,22 @@ const (
 	minProcessorCount = 2
 	// minDividedCoreCount is the least number of cores that are divided. With fewer, a busy node needs the core that another leaves idle.
 	minDividedCoreCount = 4
+	// The servers keep at least minServerCoreCount cores, and at least those of the machine divided by minServerShareDivisor.
+	minServerCoreCount    = 2
+	minServerShareDivisor = 4
 )
 
 // Plan is one node's share of a machine.
 type Plan struct {
-	// Cores lists the CPUs to which the node is confined. It is nil if the node may use all.
+	// Cores lists the CPUs to which the node is confined at first. It is nil if the node may use all.
 	Cores []int
-	// SpareCores lists the servers' CPUs, which a gateway may borrow.
-	SpareCores []int
 	// ProcessorCount is the node's GOMAXPROCS.
 	ProcessorCount int
+	// Partition is set if Cores is, and if the machine has servers.
+	Partition *Partition
+
+	nodeName   string
+	otherNodes []rpc.Peer
 }
 
 // FindNeighbors returns the nodes that run on the machine of self, including self, in the order of nodes.
@@ -45,11 +52,8 @@ func ComputePlan(neighbors []config.Node, self config.Node, cores []int) Plan {
 	if len(neighbors) < 2 {
 		return Plan{ProcessorCount: max(minProcessorCount, len(cores))}
 	}
-	counts, ordinal := map[config.Role]int{}, 0
+	counts := map[config.Role]int{}
 	for _, node := range neighbors {
-		if node.Name == self.Name {
-			ordinal = counts[node.Role]
-		}
 		counts[node.Role]++
 	}
 	// A request costs its gateway about as much as all servers together. Servers are rarely busy at the same time, so each role may use that half.
@@ -66,11 +70,23 @@ func ComputePlan(neighbors []config.Node, self config.Node, cores []int) Plan {
 	if gatewayCount == 0 || gatewayCount > roleCoreCount || len(cores) < minDividedCoreCount {
 		return plan
 	}
-	ownCount := roleCoreCount / gatewayCount
-	if plan.Cores = cores[gatewayCount*ownCount:]; self.Role == config.RoleGateway {
+	partition := &Partition{cores: cores, defaultCount: roleCoreCount / gatewayCount}
+	partition.maxCount = max(partition.defaultCount, (len(cores)-max(minServerCoreCount, len(cores)/minServerShareDivisor))/gatewayCount)
+	for _, node := range neighbors {
+		if node.Role == config.RoleGateway {
+			partition.gatewayNames = append(partition.gatewayNames, node.Name)
+		}
+		if node.Name != self.Name {
+			plan.otherNodes = append(plan.otherNodes, node.GetPeer())
+		}
+	}
+	if plan.Cores = cores[gatewayCount*partition.defaultCount:]; self.Role == config.RoleGateway {
 		// It has a loop for each of its own cores, and for its part of the others.
 		loopCount := (len(cores) + gatewayCount - 1) / gatewayCount
-		plan = Plan{Cores: cores[ordinal*ownCount:][:ownCount], SpareCores: plan.Cores, ProcessorCount: loopCount + 1}
+		plan.Cores, plan.ProcessorCount = partition.listGatewayCores(slices.Index(partition.gatewayNames, self.Name), partition.defaultCount), loopCount+1
+	}
+	if len(counts) > 1 {
+		plan.Partition, plan.nodeName = partition, self.Name
 	}
 	return plan
 }

@@ -2,7 +2,10 @@ package cores
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,11 +40,38 @@ func TestPlansOfCommonHosts(t *testing.T) {
 		{[]int{0, 1, 2}, buildNodes(1, 1), "[{[] [] 2} {[] [] 2}]"},
 		{[]int{0, 1, 2, 3}, buildNodes(3, 1), "[{[] [] 2} {[] [] 2} {[] [] 2} {[] [] 2}]"},
 	} {
-		var plans []Plan
+		var plans []string
 		for _, self := range test.nodes {
-			plans = append(plans, ComputePlan(test.nodes, self, test.cores))
+			plan := ComputePlan(test.nodes, self, test.cores)
+			var sharedCores []int
+			if plan.Partition != nil && self.Role == config.RoleGateway {
+				sharedCores, _ = newClaimTable(plan.Partition).listServerCores(time.Now())
+			}
+			plans = append(plans, fmt.Sprintf("{%v %v %d}", plan.Cores, sharedCores, plan.ProcessorCount))
 		}
 		require.Equal(t, test.expected, fmt.Sprint(plans))
+	}
+}
+
+func TestEachCoreHasOneSideWhateverTheClaims(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var cores []int
+	for core := range 64 {
+		cores = append(cores, core)
+		for gatewayCount := 1; gatewayCount <= len(cores)/2 && len(cores) >= minDividedCoreCount; gatewayCount++ {
+			nodes := buildNodes(gatewayCount, 1)
+			partition := ComputePlan(nodes, nodes[0], cores).Partition
+			for range 4 {
+				var counts, assigned []int
+				for ordinal := range gatewayCount {
+					counts = append(counts, 1+random.IntN(partition.maxCount))
+					assigned = append(assigned, partition.listGatewayCores(ordinal, counts[ordinal])...)
+				}
+				serverCores := partition.listServerCores(counts)
+				require.GreaterOrEqual(t, len(serverCores), max(minServerCoreCount, len(cores)/minServerShareDivisor))
+				require.Equal(t, cores, slices.Sorted(slices.Values(append(assigned, serverCores...))))
+			}
+		}
 	}
 }
 
