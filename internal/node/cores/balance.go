@@ -2,12 +2,12 @@ package cores
 
 // These are shares of the time of some cores.
 const (
-	// Cores are saturated from saturatedShare on. A gateway must also have used fittingShare of them, or it was only paused.
+	// A gateway's cores are saturated from saturatedShare on. It must also have used fittingShare of them, or it was only paused.
 	saturatedShare = 0.9
-	// A load fits into cores if it would use less than fittingShare of them.
+	// Its load fits into cores if it would use less than fittingShare of them.
 	fittingShare = 0.7
-	// The servers have time to spare below spareShare, which is high because their batches shrink until they use it.
-	spareShare = 0.85
+	// The servers wait for each other, so their cores are saturated from serverSaturatedShare on.
+	serverSaturatedShare = 0.8
 	// Below idleShare, they lose nothing by sharing their cores.
 	idleShare = 0.5
 )
@@ -19,11 +19,11 @@ const releaseSampleCount = 10
 type usage struct {
 	// busy and cpu are the turns of the gateway's loops and its CPU time, in cores.
 	busy, cpu float64
-	// serverShare is the share of the time for which the servers' cores were not idle.
-	serverShare float64
+	// serverLoad is the time for which the servers' cores were not idle, in cores. They have serverCount now.
+	serverLoad, serverCount float64
 }
 
-// balance decides how many cores a gateway takes. It moves one core at a time to the side that is saturated.
+// balance decides how many cores a gateway takes. It moves one core at a time to the side that is saturated, unless that would saturate the other.
 type balance struct {
 	defaultCount, maxCount int
 	ownCount               int
@@ -36,6 +36,7 @@ type balance struct {
 func (b *balance) applyUsage(sample usage) {
 	ownCount := float64(b.ownCount)
 	isSaturated := sample.cpu >= fittingShare*ownCount && max(sample.busy, sample.cpu) >= saturatedShare*ownCount
+	areServersIdle, canServersYield := sample.serverLoad <= idleShare*sample.serverCount, sample.serverLoad < serverSaturatedShare*(sample.serverCount-1)
 	if b.excessCount++; !b.hasExcess(sample) {
 		b.excessCount = 0
 	}
@@ -45,9 +46,9 @@ func (b *balance) applyUsage(sample usage) {
 	case b.excessCount == releaseSampleCount:
 		b.ownCount, b.excessCount = b.ownCount-1, 0
 	case b.isSharing:
-	case b.ownCount < b.defaultCount && (isSaturated || sample.serverShare < idleShare), b.ownCount < b.maxCount && isSaturated && sample.serverShare < spareShare:
+	case b.ownCount < b.defaultCount && (isSaturated || areServersIdle && canServersYield), b.ownCount < b.maxCount && isSaturated && canServersYield:
 		b.ownCount++
-	case isSaturated && sample.serverShare <= idleShare:
+	case isSaturated && areServersIdle:
 		b.isSharing = true
 	}
 }
@@ -57,7 +58,7 @@ func (b *balance) hasExcess(sample usage) bool {
 	if b.isSharing {
 		return sample.cpu < fittingShare*float64(b.ownCount)
 	}
-	share, areServersSaturated := sample.cpu/float64(b.ownCount-1), sample.serverShare >= saturatedShare
+	share, areServersSaturated := sample.cpu/float64(b.ownCount-1), sample.serverLoad >= serverSaturatedShare*sample.serverCount
 	if b.ownCount > b.defaultCount {
 		return share < fittingShare || areServersSaturated && share < saturatedShare
 	}

@@ -16,38 +16,41 @@ func (b *balance) applySamples(sample usage, count int) *balance {
 
 func TestGatewaySharesOnlyIdleCoresAndOnlyWhileItNeedsThem(t *testing.T) {
 	state := balance{defaultCount: 1, maxCount: 1, ownCount: 1}
-	require.False(t, state.applySamples(usage{busy: 0.85, cpu: 0.85}, 100).isSharing, "the gateway keeps up")
-	require.False(t, state.applySamples(usage{busy: 1, cpu: 1, serverShare: 0.7}, 100).isSharing, "the servers need their cores")
-	require.False(t, state.applySamples(usage{busy: 1, cpu: 0.2}, 100).isSharing, "the process was paused")
-	require.True(t, state.applySamples(usage{busy: 1, cpu: 1, serverShare: 0.4}, 1).isSharing)
-	require.True(t, state.applySamples(usage{busy: 1.4, cpu: 1.4, serverShare: 1}, 100).isSharing)
-	require.True(t, state.applySamples(usage{cpu: 0.5, serverShare: 1}, releaseSampleCount-1).isSharing)
-	require.False(t, state.applySamples(usage{cpu: 0.5, serverShare: 1}, 1).isSharing)
-	require.Equal(t, 1, state.applySamples(usage{serverShare: 1}, 100).ownCount)
+	require.False(t, state.applySamples(usage{busy: 0.85, cpu: 0.85, serverCount: 2}, 100).isSharing, "the gateway keeps up")
+	require.False(t, state.applySamples(usage{busy: 1, cpu: 1, serverLoad: 1.4, serverCount: 2}, 100).isSharing, "the servers need their cores")
+	require.False(t, state.applySamples(usage{busy: 1, cpu: 0.2, serverCount: 2}, 100).isSharing, "the process was paused")
+	require.True(t, state.applySamples(usage{busy: 1, cpu: 1, serverLoad: 0.8, serverCount: 2}, 1).isSharing)
+	require.True(t, state.applySamples(usage{busy: 1.4, cpu: 1.4, serverLoad: 2, serverCount: 2}, 100).isSharing)
+	require.True(t, state.applySamples(usage{cpu: 0.5, serverLoad: 2, serverCount: 2}, releaseSampleCount-1).isSharing)
+	require.False(t, state.applySamples(usage{cpu: 0.5, serverLoad: 2, serverCount: 2}, 1).isSharing)
+	require.Equal(t, 1, state.applySamples(usage{serverLoad: 2, serverCount: 2}, 100).ownCount)
 }
 
 func TestCoresMoveToTheSaturatedSide(t *testing.T) {
+	const coreCount = 10
 	state := balance{defaultCount: 4, maxCount: 6, ownCount: 4}
 	for _, step := range []struct {
 		description                string
-		cpu, serverShare           float64
+		cpu, serverLoad            float64
 		sampleCount, expectedCount int
 	}{
 		{"the machine is idle", 0, 0, 100, 4},
-		{"both sides are saturated", 4, 0.95, 100, 4},
-		{"only the gateway is saturated", 4, 0.7, 1, 5},
-		{"the new core suffices", 4, 0.8, 100, 5},
-		{"the gateway is saturated at its maximum", 6, 0.7, 100, 6},
-		{"the gateway would be saturated with one core less", 4.7, 1, 100, 6},
-		{"only the servers are saturated, for a moment", 4.2, 1, releaseSampleCount - 1, 6},
-		{"only the servers are saturated", 4.2, 1, 100, 5},
-		{"the load has fallen", 1, 0.6, 100, 4},
-		{"the servers have work of their own", 0.1, 1, 100, 1},
-		{"the gateway takes its default back even from saturated servers", 4, 1, 3, 4},
-		{"the servers are saturated again", 1, 1, 100, 2},
+		{"the servers would be saturated with one core less", 4, 4.1, 100, 4},
+		{"only the gateway is saturated", 4, 3.1, 1, 5},
+		{"the new core suffices", 4, 3.1, 100, 5},
+		{"the gateway is saturated at its maximum", 6, 3.1, 100, 6},
+		{"the gateway would be saturated with one core less", 4.7, 4, 100, 6},
+		{"only the servers are saturated, for a moment", 4.2, 4, releaseSampleCount - 1, 6},
+		{"only the servers are saturated", 4.2, 4, 100, 5},
+		{"the load has fallen", 1, 3, 100, 4},
+		{"the servers have work of their own", 0.1, 9, 100, 1},
+		{"the gateway takes its default back even from saturated servers", 4, 6, 3, 4},
+		{"the servers are saturated again", 1, 8, 100, 2},
 		{"the machine is idle again", 0, 0, 2, 4},
 	} {
-		state.applySamples(usage{cpu: step.cpu, serverShare: step.serverShare}, step.sampleCount)
+		for range step.sampleCount {
+			state.applyUsage(usage{cpu: step.cpu, serverLoad: step.serverLoad, serverCount: float64(coreCount - state.ownCount)})
+		}
 		require.Equal(t, step.expectedCount, state.ownCount, step.description)
 		require.False(t, state.isSharing, step.description)
 	}

@@ -87,7 +87,10 @@ func (f *follower) runGateway(ctx context.Context, ordinal int, endpoint rpc.End
 	for claimTime := time.Now(); ctx.Err() == nil; {
 		time.Sleep(sampleInterval)
 		previousCount := state.ownCount
-		state.applyUsage(meter.measureUsage(serverCores, state.ownCount))
+		sample := meter.measureUsage(serverCores, state.ownCount)
+		serverCores, _ = f.claims.listServerCores(time.Now()) // Another gateway may have taken a core during the sample.
+		sample.serverCount = float64(len(serverCores))
+		state.applyUsage(sample)
 		if state.ownCount != previousCount || state.ownCount != partition.defaultCount && time.Since(claimTime) >= claimInterval {
 			claimTime = time.Now()
 			f.sendClaim(endpoint, &Claim{GatewayName: f.nodeName, CoreCount: state.ownCount})

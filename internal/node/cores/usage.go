@@ -24,7 +24,7 @@ type usageMeter struct {
 	sampleTime, idleReadTime time.Time
 	busy, cpu                time.Duration
 	idleTimes                map[int]time.Duration
-	serverShare              float64
+	serverLoad               float64
 }
 
 func newUsageMeter(loops Loops) *usageMeter {
@@ -33,6 +33,7 @@ func newUsageMeter(loops Loops) *usageMeter {
 	return meter
 }
 
+// measureUsage leaves usage.serverCount to the caller.
 func (m *usageMeter) measureUsage(serverCores []int, ownCount int) usage {
 	var clock unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &clock) // This clock always exists.
@@ -47,9 +48,9 @@ func (m *usageMeter) measureUsage(serverCores []int, ownCount int) usage {
 		for _, core := range serverCores {
 			idleTime += idleTimes[core] - m.idleTimes[core]
 		}
-		m.idleReadTime, m.idleTimes, m.serverShare = now, idleTimes, 1-float64(idleTime)/float64(age)/float64(max(len(serverCores), 1))
+		m.idleReadTime, m.idleTimes, m.serverLoad = now, idleTimes, float64(len(serverCores))-float64(idleTime)/float64(age)
 	}
-	sample.serverShare = m.serverShare
+	sample.serverLoad = m.serverLoad
 	return sample
 }
 
