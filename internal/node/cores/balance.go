@@ -6,9 +6,9 @@ const (
 	saturatedShare = 0.9
 	// Its load fits into cores if it would use less than fittingShare of them.
 	fittingShare = 0.7
-	// The servers wait for each other, so their cores are saturated from serverSaturatedShare on.
-	serverSaturatedShare = 0.8
-	// Below idleShare, they lose nothing by sharing their cores.
+	// The servers work in bursts and wait for each other, so their cores are saturated from serverSaturatedShare on.
+	serverSaturatedShare = 0.75
+	// Below idleShare, they lose nothing.
 	idleShare = 0.5
 )
 
@@ -23,7 +23,7 @@ type usage struct {
 	serverLoad, serverCount float64
 }
 
-// balance decides how many cores a gateway takes. It moves one core at a time to the side that is saturated, unless that would saturate the other.
+// balance decides how many cores a gateway takes. It moves one core at a time to the side that is saturated, if the other can spare it.
 type balance struct {
 	defaultCount, maxCount int
 	ownCount               int
@@ -36,7 +36,7 @@ type balance struct {
 func (b *balance) applyUsage(sample usage) {
 	ownCount := float64(b.ownCount)
 	isSaturated := sample.cpu >= fittingShare*ownCount && max(sample.busy, sample.cpu) >= saturatedShare*ownCount
-	areServersIdle, canServersYield := sample.serverLoad <= idleShare*sample.serverCount, sample.serverLoad < serverSaturatedShare*(sample.serverCount-1)
+	areServersIdle, canServersYield := sample.serverLoad <= idleShare*sample.serverCount, sample.serverLoad <= idleShare*(sample.serverCount-1)
 	if b.excessCount++; !b.hasExcess(sample) {
 		b.excessCount = 0
 	}
@@ -46,7 +46,7 @@ func (b *balance) applyUsage(sample usage) {
 	case b.excessCount == releaseSampleCount:
 		b.ownCount, b.excessCount = b.ownCount-1, 0
 	case b.isSharing:
-	case b.ownCount < b.defaultCount && (isSaturated || areServersIdle && canServersYield), b.ownCount < b.maxCount && isSaturated && canServersYield:
+	case b.ownCount < b.defaultCount && (isSaturated || canServersYield), b.ownCount < b.maxCount && isSaturated && canServersYield:
 		b.ownCount++
 	case isSaturated && areServersIdle:
 		b.isSharing = true

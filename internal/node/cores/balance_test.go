@@ -35,10 +35,10 @@ func TestCoresMoveToTheSaturatedSide(t *testing.T) {
 		sampleCount, expectedCount int
 	}{
 		{"the machine is idle", 0, 0, 100, 4},
-		{"the servers would be saturated with one core less", 4, 4.1, 100, 4},
-		{"only the gateway is saturated", 4, 3.1, 1, 5},
-		{"the new core suffices", 4, 3.1, 100, 5},
-		{"the gateway is saturated at its maximum", 6, 3.1, 100, 6},
+		{"the servers cannot spare a core", 4, 3.1, 100, 4},
+		{"only the gateway is saturated", 4, 2, 1, 5},
+		{"the new core suffices", 4, 2, 100, 5},
+		{"the gateway is saturated again", 6, 2, 1, 6},
 		{"the gateway would be saturated with one core less", 4.7, 4, 100, 6},
 		{"only the servers are saturated, for a moment", 4.2, 4, releaseSampleCount - 1, 6},
 		{"only the servers are saturated", 4.2, 4, 100, 5},
