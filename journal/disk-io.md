@@ -65,3 +65,14 @@ include rounds in which other programs used the disk. One round without prewriti
 - A write that changes the file's modification time also goes to io_uring's worker. That took 5% of a storage server's samples for one client.
 - Go preempts a loop that has waited in a raw system call for 10 ms. The monitor thread and its signals took about a tenth of the samples for one client.
 - Decoding a request allocates it and its reply function, once for each append and not for each create. The bytes are copied from the socket, and again to a huge page if they are 32 KiB or more.
+
+## Appends without a copy
+
+At 12,000 writes/s on an Intel Ice Lake virtual machine, a storage server took 48 µs for a write: 4.2 in the kernel's copy from the socket, 4.5 in its own copies, 1.3 in checksums, and 16 in
+io_uring, ext4 and the block layer. The rest was the fixed cost of each call. The floor took 33 to 35 µs there.
+
+- **The transport receives a large append into a huge page** (`3c3de4a2`), and after one it reads only 2 KiB for the next header. The copies fell from 4.5 to 0.8 µs. Repairs and groups of small appends are still staged.
+  Requests may take only a quarter of the pages, so that a backlog leaves some for the writes in progress.
+- **`fstat` after each write cost a block.** It checks that the file still has a name. Since Linux 6.13, reading a file's times makes the next write update them, even within one tick. io_uring hands such
+  a write to a worker, and on ext4 without a journal the sync also writes the inode. `statx` for the link count alone avoids that. A thousand synced overwrites of one block, 1.5 ms apart, then wrote 1,393 and 1,446 blocks instead of 2,000.
+  Its gain in a cluster was not resolved.

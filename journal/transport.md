@@ -86,3 +86,32 @@ and at that threshold the servers of `tenure up` would always wait. There, polls
 
 `BenchmarkLookup` shows that a call through the router allocates only its two decoded messages and their fields. Pending calls are in a slice, and a waiting request uses its loop's
 timer heap. A handler that keeps its `respond` function allocates one closure. Pooling that was rejected: a handler that responded twice would answer another call.
+
+## Connections without tasks
+
+In a profile of 7 gateways, 4 owners and 4 storage servers with 1 KiB creates, `eventloop`, `rpc` and the coroutine switches had 35 of a write's 195 µs. No function did much: each was the first to touch a
+cold stack, goroutine, signal or read buffer, of which every connection had its own.
+
+Since `62ba6097`, a connection's reader and writer are *jobs*. Each run takes the loop's latest idle task, and a read buffer from a pool. A reader keeps both only while it waits within a frame, so the parser is still
+blocking code. An idle connection no longer holds two stacks and 64 KiB, or 144 KiB with TLS. A write of one segment uses `sendto`, which bypasses the kernel's layer for files.
+
+Odd and even nodes of one cluster (12/6/6, 6,000 creates/s, four cores) ran the two builds, and then swapped them. The CPU time of gateways, owners, storage and backend servers fell by 2.3, 3.2, 3.9 and 2.5%.
+My guess had been 5%. Callbacks without any task would save the remaining switches, but those are warm now, and the parser would become a state machine.
+
+## What a wide cluster spends
+
+One profile of 40/24/24 on 24 cores of an idle AMD EPYC virtual machine, with 1,024 clients and 1 KiB, at `58cf825f`: 57,500 creates/s, 309 µs for each, and 6 idle cores.
+
+| µs for each write | Gateways | Owners | Storage | Backend |
+|---|---|---|---|---|
+| Socket writes, with the delivery and the wake-up of the peer | 39 | 28 | 10 | 7 |
+| Socket reads, `epoll_pwait` and context switches | 18 | 12 | 6 | 2 |
+| `eventloop`, `rpc`, `tcp` and coroutines | 23 | 14 | 6 | 3 |
+| Page faults | 2 | 9 | 0 | 2 |
+| All | 147 | 92 | 50 | 20 |
+
+A pair of a gateway and an owner carries 60 requests a second, so each request has its own frame in both directions. Only fewer active owners, or more delay, would change that.
+In single runs, a poll interval of 1 ms gave 45,400/s, no `SCHED_BATCH` 58,000, and no change 50,700 and 57,500.
+
+**Huge pages for the heap, without faults on the loop.** A goroutine applied `MADV_COLLAPSE` to each 2 MiB that was already 40% resident. In a paired run, gateways, owners, storage and backend servers
+saved 1, 2, 2 and 5.5%. Collapsing the program's text as well added nothing. Each collapse blocks its range for 1.5 ms, and the resident size grows, so it was not kept.
