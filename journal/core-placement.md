@@ -108,3 +108,53 @@ when borrowing was forced. So `8ff76fe` borrows whenever the gateway is saturate
 | The floor | 168, 11, 11 | 7.0, 5.9, 5.4 | |
 
 The first round followed the filling of the store, and the disk stalled the floor too. Writes are the main job, and reads gained nothing clear, so the next commit restored the condition.
+
+## A boundary that follows the load
+
+Half of the cores belonged to the gateways whatever they needed, and borrowing was all or nothing. The runs below took 2 s each on an empty store, on idle AMD EPYC virtual machines, after small requests had lost their tasks.
+
+**Sharing a core loses.** On four cores at 25,000 writes/s, with the data in an image in memory, in two rounds:
+
+| A gateway's loops | Gateway, µs | Median / p99, ms |
+|---|---|---|
+| One, on its own core | 79, 73 | 62 / 96, 13 / 26 |
+| Two, on its own core and the servers' | 90, 82 | 50 / 114, 34 / 136 |
+| The second is pinned to a server core, and has a quarter of the clients | 91, 85 | 62 / 244, 39 / 174 |
+| One, with no node confined | 81, 66 | 440 / 680, 20 / 39 |
+
+A second loop costs a gateway 10 to 20% more time, which is more than the servers leave idle. So cores move whole, and on four cores they do not move at all.
+
+A gateway decides for itself and tells its neighbors by a call, which expires. `/proc/stat` alone could not tell a server whose time it sees on a core.
+
+| Rule for a core beyond the gateways' half | Eight cores, 54,000 writes/s: p99, ms | Closed loop of 1,024 |
+|---|---|---|
+| Never, except by sharing | 29, 34, 32; 26 | 61,200, 62,500, 64,200; 64,600 |
+| The servers' cores are less than 85% busy | 113, 60, 44 | 48,700, 49,100, 62,600 |
+| Their load would be less than 80% of the rest | 78 | 58,700 |
+| **It would be at most 50% of the rest** | The rule does not apply here | |
+
+The second row ran beside the first three runs of the first, and the third beside its last. My guess had been a gain of a third from the 1.5 idle cores. But the servers work in bursts, since
+one commit wakes six of them at once. With fewer cores their batches grow and their load falls, so the measured load invites a further step, while the latency doubles. Their idle time is not spare.
+
+The gain is in the other direction. One gateway, 12 owners and 12 storage servers on eight cores, with 1 KiB, in three alternating runs:
+
+| | Median at 24,000/s, ms | p99, ms | Closed loop of 512 |
+|---|---|---|---|
+| Fixed halves | 12.4, 10.8, 10.6 | 23, 23, 21 | 36,400, 44,800, 41,300 |
+| The gateway gives up cores | 8.7, 7.1, 9.5 | 20, 16, 20 | 46,700, 41,300, 48,100 |
+
+Lookups on eight cores did not change: both builds served 140,000/s with a p99 of 90 to 180 ms, which includes the backlog from before the gateways took more cores.
+
+## Scheduling, tested again
+
+One cluster on four cores changed its settings every 0.4 s in random order, for 24 s. A cell is the median over the intervals of 100 ms.
+
+| Servers | Busy Intel machine, 15,000/s of 4 KiB: p99, ms; servers' cores | Idle EPYC, 26,000/s, two runs: p99, ms; servers' cores |
+|---|---|---|
+| `SCHED_BATCH`, slices of 0.3 ms | 33, 29; 1.56, 1.58 | 30, 24; 1.44, 1.43 |
+| Slices of 3 ms | 33, 26; 1.36, 1.43 | 36, 22; 1.42, 1.44 |
+| Those, with a `SCHED_IDLE` process that spins on each core, so that none halts | 34; 1.54 | 38, 31; 1.42, 1.42 |
+| `SCHED_NORMAL` | 37; 1.55 | 27, 23; 1.44, 1.50 |
+| Each server pinned to one of the two cores | 35; 1.55 | |
+
+The first run on the Intel machine recorded each interval's maximum instead of its p99, and its `SCHED_NORMAL` had slices of 0.3 ms. No setting is better on both machines, so none changed.

@@ -146,7 +146,7 @@ func (f *benchFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 		return err
 	})
 	flags.BoolVar(&o.Sizes.Fixed, "fixed-size", false, "give every body --size bytes instead of a lognormal size")
-	flags.BoolVar(&o.Sizes.IsBuildCache, "build-cache-sizes", false, "use the sizes of a real build cache instead of --size: the median is 330 bytes, and the mean 47 KB")
+	flags.BoolVar(&o.Sizes.IsBuildCache, "build-cache-sizes", false, "use a real build cache's sizes instead of --size: median 330 bytes, mean 47 KB")
 	flags.Uint64Var(&o.Prefill, "prefill", 0, "objects to create before the warm-up, over all clients")
 	flags.StringSliceVar(&f.existingPaths, "objects-from", nil, "read or list the objects of these earlier `reports` instead of a prefill")
 	flags.Float64Var(&o.DuplicateRatio, "duplicate-ratio", o.DuplicateRatio, "share of new keys for which two creates race")

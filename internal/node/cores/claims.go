@@ -44,7 +44,8 @@ func newClaimTable(partition *Partition) *claimTable {
 func (t *claimTable) recordClaim(claim *Claim, now time.Time) error {
 	ordinal := slices.Index(t.partition.gatewayNames, claim.GatewayName)
 	if ordinal < 0 || claim.CoreCount < 1 || claim.CoreCount > t.partition.maxCount {
-		return fmt.Errorf("%q claims %d cores, but the gateways %q of this machine have 1 to %d", claim.GatewayName, claim.CoreCount, t.partition.gatewayNames, t.partition.maxCount)
+		return fmt.Errorf("%q claims %d cores, but the gateways %q of this machine have 1 to %d",
+			claim.GatewayName, claim.CoreCount, t.partition.gatewayNames, t.partition.maxCount)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
