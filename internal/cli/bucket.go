@@ -86,7 +86,7 @@ func checkThirdCopy(c adminContext, bucket *clustermap.Bucket) error {
 	if err != nil {
 		return err
 	}
-	return c.ReadStatus().CheckThirdCopy(byteCount)
+	return c.CheckThirdCopy(byteCount)
 }
 
 // describeRemoval returns "" unless change lets expiry or eviction remove existing objects of bucket sooner.

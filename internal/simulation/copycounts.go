@@ -21,7 +21,7 @@ func init() {
 	registerFaultKinds(faultKind{secondWipeName, []roleName{roleStorage}, false, (*cluster).wipeSecondDisk})
 }
 
-// wipeSecondDisk erases n together with the server that may lose data, if every volume has a replica on neither.
+// wipeSecondDisk erases n together with the server that may lose data, if a third server has each volume.
 func (c *cluster) wipeSecondDisk(n *node) func() {
 	first := c.lossyStorageNode
 	if first == nil {
@@ -42,14 +42,13 @@ func (c *cluster) wipeSecondDisk(n *node) func() {
 	}
 }
 
-// survivesLossOf reports whether every volume lists a server other than the two.
+// survivesLossOf reports whether every volume has all of its records on a server other than the two. A partial copy or a replaced disk may lack some.
+// Four servers run, so no volume is about to be opened on only those two.
 func (c *cluster) survivesLossOf(first, second *node) bool {
-	for volume := range c.maps.latest.Volumes.IterateVolumes() {
-		if !slices.ContainsFunc(volume.ListServers(), func(name string) bool { return name != first.name && name != second.name }) {
-			return false
-		}
-	}
-	return c.lostHost == ""
+	others := slices.DeleteFunc(c.listNodes(roleStorage), func(n *node) bool { return n == first || n == second || !n.isRunning() })
+	return len(others) >= 2 && c.lostHost == "" && !c.maps.latest.Volumes.HasVolume(func(volume clustermap.Volume) bool {
+		return volume.IsUnmerged() || !slices.ContainsFunc(others, func(n *node) bool { return volume.IsAssignedTo(n.name, n.device.GetDisk().ID) })
+	})
 }
 
 // runCopyCountChanges writes to neighborBucket, and changes its copy count and that of mainBucket.

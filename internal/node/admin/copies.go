@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,10 +18,28 @@ const (
 	maxStoredRatio = 1.5
 )
 
+// errUnknownSpace ends once a new planner has heard from the storage servers.
+var errUnknownSpace = errors.New("the free space is unknown")
+
 // CheckThirdCopy returns an error if the running storage servers cannot give byteCount more live bytes a third copy, beside the conversions in progress.
-func (s *Status) CheckThirdCopy(byteCount int64) error {
+// It waits up to usageTimeout for their reports.
+func (c *Client) CheckThirdCopy(byteCount int64) error {
+	runtime := c.Endpoint.Runtime
+	for deadline := runtime.Now() + usageTimeout; ; runtime.Sleep(usagePollInterval) {
+		if err := c.ReadStatus().checkThirdCopy(byteCount); !errors.Is(err, errUnknownSpace) || runtime.Now() >= deadline {
+			return err
+		}
+	}
+}
+
+func (s *Status) checkThirdCopy(byteCount int64) error {
 	if s.Controller == "" {
-		return fmt.Errorf("the free space is unknown: %s", s.FormatProblems())
+		return fmt.Errorf("%w: %s", errUnknownSpace, s.FormatProblems())
+	}
+	// A server that is configured and has never joined has no Storage, and adds no space.
+	unreported := s.listNodeNames(func(node *NodeStatus) bool { return node.Storage != nil && !node.hasFailed() && node.mayHoldUnreportedVolumes() })
+	if len(unreported) > 0 {
+		return fmt.Errorf("%w: the planner has no report of %s; see 'tenure status'", errUnknownSpace, formatNames(unreported))
 	}
 	var usedBytes, liveBytes int64
 	hostUsedBytes, hostFreeBytes := map[string]int64{}, map[string]int64{}

@@ -7,6 +7,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/clustermap/clustermaptest"
+	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/metadata/collector"
 )
 
@@ -27,15 +28,17 @@ func TestThirdCopyNeedsSpaceOnEachOfThreeHosts(t *testing.T) {
 	const bucketBytes = 3 << 39
 	f := newFixture(t, getThreeHostShape())
 	f.usage = &collector.Usage{Buckets: []collector.BucketUsage{{ID: 1, Name: "registry", ObjectBytes: bucketBytes}}}
-	require.NoError(t, f.buildStatus().CheckThirdCopy(bucketBytes))
+	require.NoError(t, f.buildStatus().checkThirdCopy(bucketBytes))
 	f.getStorage("storage-2").FreeBytes = 336 << 30
-	require.ErrorContains(t, f.buildStatus().CheckThirdCopy(bucketBytes), "need about 1.5 TiB, and 256 GiB is missing")
-	require.NoError(t, f.buildStatus().CheckThirdCopy(bucketBytes/4))
+	require.ErrorContains(t, f.buildStatus().checkThirdCopy(bucketBytes), "need about 1.5 TiB, and 256 GiB is missing")
+	require.NoError(t, f.buildStatus().checkThirdCopy(bucketBytes/4))
 
 	f.usage.Buckets[0].Limits.CopyCount, f.usage.Buckets[0].UnconvertedBytes = 3, bucketBytes
-	require.ErrorContains(t, f.buildStatus().CheckThirdCopy(0), "256 GiB is missing", "a conversion in progress needs its space first")
+	require.ErrorContains(t, f.buildStatus().checkThirdCopy(0), "256 GiB is missing", "a conversion in progress needs its space first")
+	*f.getStorage("storage-3") = controllerrpc.StorageStatus{Server: f.getStorage("storage-3").Server}
+	require.ErrorContains(t, f.buildStatus().checkThirdCopy(0), "the free space is unknown: the planner has no report of storage-3")
 	f.stopNodes("storage-3")
-	require.ErrorContains(t, f.buildStatus().CheckThirdCopy(0), "on 3 hosts, and they are on 2")
+	require.ErrorContains(t, f.buildStatus().checkThirdCopy(0), "on 3 hosts, and they are on 2")
 }
 
 func TestStatusShowsTheProgressOfAConversion(t *testing.T) {
