@@ -10,7 +10,7 @@ A package takes 1 to 7 minutes, so an hour of repetitions gives about ten sample
 | Repetitions on a crowded machine (load 30 to 170 on 24 cores) | One race in a test: `TestReportsOfFailedStorageServers` needed to read the status within about 0.5 s of a kill |
 | Random stalls: a private build of the harness sent each node SIGSTOP for up to 250 ms about every 2 s, and more often during its start | Nothing that the crowd had not shown. test/identity passed every run, one of them at a load of 600. The code was not kept |
 | Reading the tests for short limits and transient states | One: `TestIdleUploadStaysInACacheThatHasRoom` had to see an object during the second before it expired |
-| Rebuilding from main every few minutes | The most finds: five deterministic failures from changes whose authors had not run that package |
+| Rebuilding from main every few minutes | The most finds: seven deterministic failures that recent changes had caused |
 
 At a load of 400 to 600, three tests of test/s3 failed. `TestListingsBesideDeletedKeys` prepared its keys with 600 simultaneous deletes and allowed no refusal; it now follows the documented rule for bursts.
 `TestSlowUploadsDoNotStarveFastOnes` and `TestBurstOfOverwritesIsServedThroughAHandoff` took 49 and 89 s in place of a few. That is starvation, and they are unchanged.
