@@ -39,3 +39,18 @@ func TestNodesKeepTheirNamesAfterOthersWereRemoved(t *testing.T) {
 		})
 	}
 }
+
+func TestTLSStaysUntilItIsTurnedOffAndKeepsItsCertificates(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tenure.toml")
+	prepareTLS := func(hasTLS *bool) config.TLS {
+		settings, err := prepareConfig(path, Options{HasTLS: hasTLS})
+		require.NoError(t, err)
+		return settings.TLS
+	}
+	require.False(t, prepareTLS(nil).Enabled)
+	enabled := prepareTLS(new(true))
+	require.True(t, enabled.Enabled)
+	require.Equal(t, enabled, prepareTLS(nil))
+	require.False(t, prepareTLS(new(false)).Enabled)
+	require.Equal(t, enabled, prepareTLS(new(true)))
+}
