@@ -33,7 +33,14 @@ so the rules for resends, late replies and held requests are written once.
 
 Most figures use [paired gateways](small-requests.md#paired-gateways) with 512 clients, on a busy Ice Lake machine. They are ratios of the gateway's CPU time for a request.
 
-See the table below.
+| Change | `publish` | Zipf lookups |
+|---|---|---|
+| `58cf825f`: no task for each request, and one call to each owner | 0.82, 0.84 | 0.82, 0.80 |
+| A request's state in one block | 0.91 | 0.95 |
+| Prefetching a batch's requests, and the next pooled one | 0.98 | 0.97 |
+| SHA-256 of a batch's bodies together | 0.98, 0.98, 0.97 | |
+| A cached body takes no permit, a version is one allocation, and a head and its content are one write | | 0.95, 0.95 |
+| Product | 0.72 | 0.71 |
 
 ## What the profile showed on the way
 
@@ -44,7 +51,7 @@ See the table below.
 
 ## Not done
 
-- **Reading a body straight into its append.** Records have a trailer after each 4,084 bytes, so the hashes would need a copy or a gather. Removing only the first copy moves its cache misses into the kernel's copy.
+- **Reading a body straight into its append.** Records have a trailer after each 4,088 bytes, so the hashes would need a copy or a gather. Removing only the first copy moves its cache misses into the kernel's copy.
 - **No allocation at all.** A put still allocates its key and its request ID, and a read its key, its version and a reader. All of `mallocgc` is 1.3% of a write and 2.4% of a read.
 - **A cheaper refusal** ([bug 53](bugs/bug-53-bursts.md)). Goodput *g* at three times the capacity, with every request answered, needs *g* + *r*(3 − *g*) ≤ 1, where *r* is a refusal's cost in requests. 0.8 needs *r* ≤ 0.09.
   The receive and the send alone are 0.19 of a write, so refusing before the signature would not reach it, and would lose the shares of access keys.

@@ -37,7 +37,7 @@ That first decision kept `crypto/md5`: fixed sizes on one thread would have sugg
 ## Decision: hash after the append
 
 The estimate assumed that a body is hashed when it arrives. But nothing needs its MD5 until it is stored, unless the client sent `Content-MD5`. By then its whole
-batch, and the start of the next, wait in memory. So `md5batch.Queue` only records each body, and hashes all of them when the first digest is requested. No request waits for a batch to form.
+batch, and the start of the next, wait in memory. So `hashbatch.Queue` only records each body, and hashes all of them when the first digest is requested. No request waits for a batch to form.
 
 It has eight lanes of AVX-512 in 256-bit registers, takes the longest bodies first, and refills a lane when its body ends. The last body's remainder and all padding
 go to `crypto/md5`, which also does everything on other processors. Sixteen lanes would gain nothing, since the longest body sets the time of up to about 60.
@@ -50,8 +50,21 @@ We wrote the kernel, 100 lines, because `md5-simd` exports only its channel inte
 In a cluster, by the [paired method](small-requests.md#paired-gateways), `b6218ac` cut a gateway's CPU time for a write by 7% and 8% in a closed loop of 192 clients, and by 3.5% at 12,000 writes/s.
 Small `aws-chunked` bodies take the same path since `b5d4103`; that was not timed.
 
-The body's SHA-256 is now the largest single function, at 9% of a gateway. Two interleaved streams of the SHA instructions might save a third of that. It was not built: a body would
-have to be stored before it is verified.
+## AVX2, and SHA-256
+
+The AMD machines of the benchmarks have no AVX-512, so that kernel never ran there. With AVX2 a step has five or six dependent instructions instead of four.
+
+The body's SHA-256 was then the largest function, at 12% of a gateway. It now waits for its batch too, so a body is stored before it is verified. The storage client makes that check itself before it gives out a pointer,
+so no caller can omit it. A wrong body leaves garbage in its extent, as a failed condition does. With AVX-512 the kernel has eight lanes, and otherwise two interleaved streams of the SHA instructions.
+
+| µs for each lognormal body, in batches of 4, 16 and 64 (`BenchmarkQueue`, one run) | Ice Lake |
+|---|---|
+| MD5, standard library | 12.0, 11.1, 12.3 |
+| MD5, AVX2 | 8.3, 5.0, 2.9 |
+| MD5, AVX-512 | 7.6, 3.6, 2.4 |
+| SHA-256, standard library | 9.0, 8.2, 7.9 |
+| SHA-256, two streams | 7.9, 8.3, 7.5 |
+| SHA-256, AVX-512 | 6.6, 7.4, 5.4 |
 
 ## The signature's HMAC
 

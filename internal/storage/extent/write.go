@@ -48,6 +48,8 @@ func (c *Client) StartWrite(body io.Reader, size int64, class clustermap.VolumeC
 	write, err := batchedWrite{body: body, deadline: deadline, receiver: receiver}, c.checkWrite(size, class)
 	switch {
 	case err != nil:
+	case size > smallBodyBytes:
+		err = fmt.Errorf("write a body in a batch: size=%d exceeds %d", size, smallBodyBytes)
 	case size == 0:
 		err = readEnd(body, make([]byte, 1))
 	default:
