@@ -9,14 +9,15 @@
 // Winning an election creates a term, which commits maps and has one part for each job:
 //
 //   - ownershipManager admits and seals members, and assigns and moves shards (R8 to R11). It applies slowMemberPolicy
-//     to the pings that gatewayTable collects from heartbeats, and the utilizations that probes return.
+//     to the pings that gatewayTable takes from the planner's summaries, and the utilizations that probes return.
 //   - weightManager gives hot shards a weight, which the placement in package clustermap balances.
-//   - planner.Planner registers and polls storage servers (R23, R24), and allocates volumes. Its repairer copies
-//     replicas (R18, R27).
 //   - changeExecutor applies changes of buckets, access keys and drains exactly once (R15, R19).
 //
 // The parts reach the term only through mapPublisher. A term keeps nothing that its successor needs: whatever must
 // survive an election, such as a requested release, a condemned bucket or a member's record of slowness, is in the map.
+//
+// The process that the map names as the planner also has a plannerRole, which does not depend on a term. It holds the gateways' heartbeats
+// and a planner.Planner, answers the status, and reaches the controller only through requests: plans (R37) and summaries.
 //
 // # Commits
 //
@@ -42,7 +43,6 @@
 //
 // A term adds these, which stop after it ends:
 //
-//   - planner.Planner.runRounds plans volumes and repairs, and the repairer runs one goroutine for each copy.
 //   - weightManager.startPolls owns the request rates of the shards.
 //   - term.deleteGarbage and term.startLogCollection delete sealed logs and old maps.
 //   - One goroutine runs for each seal, and one for each condemned bucket. Each ends by submitting a transition.
@@ -52,14 +52,14 @@
 // # Lock order
 //
 // No mutex of this package is acquired while another is held. They are term.mutex, detector.mutex, gatewayTable.mutex,
-// latencyTable.mutex, planner.Planner.stateMutex, repairer.mutex and refusalTable.mutex. Under one,
+// latencyTable.mutex, heartbeatTable.mutex and refusalTable.mutex. Under one,
 // code may notify a sched.Signal, start a goroutine, or send a call without waiting for its reply.
 //
 // # What must never block
 //
 //   - A transition, and everything else that commitRound calls apart from the commit, since takeovers wait behind it.
 //     A transition that submits another one deadlocks.
-//   - The handlers of Probe, Ping, GetShardLoads and PrepareTakeover, and the completions of probes and polls.
+//   - The handlers of Probe, Ping, GetShardLoads and PrepareTakeover, and the completions of probes.
 //     They run on the event loop, which also serves the owner's requests.
 //   - The listeners of the map watcher and of the owner's report.
 //   - Code that holds a mutex. An event loop that waits for that mutex cannot deliver the reply that its holder awaits.

@@ -167,7 +167,8 @@ func (c *cluster) startStorage(name string) {
 		return nil
 	})
 	bootID := clustermap.BootID(process.Random())
-	server := storage.Start(c.t.Context(), storage.Dependencies{Endpoint: process.GetEndpoint(), Watcher: watcher, Disk: disk, Name: name, BootID: bootID, Logger: logger}, options)
+	dependencies := storage.Dependencies{Endpoint: process.GetEndpoint(), Watcher: watcher, Disk: disk, Name: name, BootID: bootID, Logger: logger}
+	server := storage.Start(c.t.Context(), dependencies, options)
 	client.New(process.GetEndpoint(), watcher, client.GetDefaultOptions(), logger).StartStorageRegistration(c.t.Context(), client.StorageProcess{
 		Node: node, BootID: bootID, Disk: c.devices[name], Server: server, Exit: func(reason error) {
 			if !c.ignoresExit[name] {

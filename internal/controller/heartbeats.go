@@ -37,7 +37,10 @@ type receivedHeartbeat struct {
 }
 
 func newHeartbeatTable(endpoint rpc.Endpoint, options *Options) *heartbeatTable {
-	return &heartbeatTable{endpoint: endpoint, options: options, changed: endpoint.Runtime.NewSignal(), startedAt: endpoint.Runtime.Now(), heartbeats: map[string]receivedHeartbeat{}}
+	return &heartbeatTable{
+		endpoint: endpoint, options: options, changed: endpoint.Runtime.NewSignal(), startedAt: endpoint.Runtime.Now(),
+		heartbeats: map[string]receivedHeartbeat{},
+	}
 }
 
 // handleHeartbeat rejects a second gateway under the name of one that runs. It may block.

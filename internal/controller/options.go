@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// startupDelay is how long shards stay unassigned after a cold start, so that all servers can join first.
-	startupDelay = 250 * time.Millisecond
 	// barrierTimeout limits one check of a bucket by all owners.
 	barrierTimeout = 4 * time.Second
 )
@@ -25,6 +23,8 @@ type Options struct {
 	DayLength time.Duration
 	// LeaseDuration is how long a member's log may stop growing before the member is sealed. P5 needs at most 3 s.
 	LeaseDuration time.Duration
+	// StartupDelay is how long shards stay unassigned after a cold start, so that all servers can join first.
+	StartupDelay time.Duration
 	// MaxConcurrentMoves limits the shards that are paused at once by rebalance and drain.
 	MaxConcurrentMoves int
 	// LoadInterval separates two samples of the shards' request rates.
@@ -50,6 +50,7 @@ func GetDefaultOptions() Options {
 	return Options{
 		ShardCount:          256,
 		LeaseDuration:       2 * time.Second,
+		StartupDelay:        250 * time.Millisecond,
 		MaxConcurrentMoves:  8,
 		LoadInterval:        2 * time.Second,
 		MinHotShardRate:     500,

@@ -110,7 +110,7 @@ func (t *term) commitFirstMap(known *clustermap.Map) error {
 		draft.AddMember(t.dependencies.Node, t.self)
 	}
 	if known == nil || known.FindMember(t.self) == nil {
-		t.ownership.assignAt = t.ownership.startedAt + startupDelay
+		t.ownership.assignAt = t.ownership.startedAt + t.options.StartupDelay
 	}
 	// The adopted map may already list a rival that has started with this process.
 	if known != nil && known.FindMember(t.self) == nil {

@@ -168,7 +168,7 @@ func (c *cacheClient) checkFinalState() error {
 
 // checkUsage compares the counts of every bucket with a listing.
 func (c *cluster) checkUsage() error {
-	leader := c.maps.latest.FindMember(c.maps.latest.Controller)
+	leader := c.maps.latest.FindMember(c.maps.latest.GetPlanner())
 	for _, n := range c.listNodes(roleMetadata) {
 		if leader == nil || n.name != leader.Name {
 			continue
@@ -194,7 +194,7 @@ func (c *cluster) checkUsage() error {
 		}
 		return nil
 	}
-	return errors.New("the controller lacks the counts of some shard")
+	return errors.New("the planner lacks the counts of some shard")
 }
 
 // checkCutoffs verifies that no cutoff falls, and that none of cacheBucket covers an object below the minimum age (R20).

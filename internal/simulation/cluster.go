@@ -101,6 +101,15 @@ type cluster struct {
 }
 
 func startCluster(s *simulator.Simulator, scenario Scenario, logger *slog.Logger) *cluster {
+	c := newCluster(s, scenario, logger)
+	for _, n := range c.nodes {
+		c.startNode(n)
+	}
+	return c
+}
+
+// newCluster starts no node.
+func newCluster(s *simulator.Simulator, scenario Scenario, logger *slog.Logger) *cluster {
 	c := &cluster{Simulator: s, scenario: scenario, logger: logger, topology: backend.Topology{Model: scenario.BackendModel}}
 	c.maps = mapChecker{simulator: s, logger: logger, hashes: map[clustermap.Version]uint64{}, latest: &clustermap.Map{}}
 	if scenario.BackendModel == "" {
@@ -114,9 +123,6 @@ func startCluster(s *simulator.Simulator, scenario Scenario, logger *slog.Logger
 	c.addNodes(roleMetadata, scenario.MetadataCount)
 	c.addNodes(roleStorage, scenario.StorageCount)
 	c.addNodes(roleGateway, scenario.GatewayCount)
-	for _, n := range c.nodes {
-		c.startNode(n)
-	}
 	return c
 }
 

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 	"tenure/internal/simulation/simulator"
@@ -22,20 +20,22 @@ type mapChecker struct {
 	// latest is the highest version that any process has seen.
 	latest  *clustermap.Map
 	scratch []byte
+	// baseMap may be nil. It is that of every watcher.
+	baseMap *clustermap.Map
 	// highestCacheCutoff is over all maps and all groups of cacheBucket.
 	highestCacheCutoff clustermap.ClusterTime
 }
 
 func (m *mapChecker) followWatcher(name string, watcher clustermap.Watcher) {
 	var previous clustermap.Version
+	hasher := newMapHasher(m.baseMap)
 	watcher.Subscribe(func() {
 		current := watcher.GetMap()
 		if current.Version < previous {
 			m.simulator.Fail(fmt.Errorf("R13: %s went from map version %d back to %d", name, previous, current.Version))
 		}
 		previous = current.Version
-		m.scratch, _ = current.MarshalMsg(m.scratch[:0])
-		hash := xxh3.Hash(m.scratch)
+		hash := hasher.hashMap(current, &m.scratch)
 		if expected, isKnown := m.hashes[current.Version]; isKnown && hash != expected {
 			m.simulator.Fail(fmt.Errorf("R12: %s has a second map with version %d", name, current.Version))
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/role"
 	"tenure/internal/simulation/simulator"
 	"tenure/internal/tools/history"
@@ -69,7 +70,7 @@ func (c *cluster) checkShardsOpened() error {
 
 func (c *cluster) checkServersHaveVolumes() error {
 	hasVolume := map[string]bool{}
-	for volume := range c.maps.latest.Volumes.IterateVolumes() {
+	for volume := range c.maps.latest.Volumes.IterateVolumes(clustermap.VolumeOpen) {
 		hasVolume[volume.Replicas[0].Server], hasVolume[volume.Replicas[1].Server] = true, true
 	}
 	if serverCount := len(c.listNodes(roleStorage)); len(hasVolume) != serverCount {

@@ -56,23 +56,30 @@ func (s *Server) buildStatus(request *storagerpc.StatusRequest) storagerpc.Statu
 		if v.entry == nil || v.removed || s.table.isFormerServer(v.entry) || s.table.isMoved(v) {
 			continue
 		}
-		isDamaged := v.isDamaged()
-		mayBeCollected := v.id < s.table.clusterMap.LossAcceptedBelow && v.listed && v.isCaughtUp() && len(v.getIntactRecords()) == 0 && !v.entry.Lost
-		if request.AllVolumes && v.entry.ChangedAt >= request.ChangedSince || v.isOpenInMap() || !v.isCaughtUp() || isDamaged || !v.listed || mayBeCollected {
-			status.Volumes = append(status.Volumes, storagerpc.VolumeStatus{
-				ID: v.id, UsedBytes: v.usedBytes, Full: v.usedBytes >= v.entry.CapacityBytes,
-				Sealed: !v.acceptsAppends(), CaughtUp: v.isCaughtUp(), Damaged: isDamaged,
-				Unlisted: !v.listed, MayBeCollected: mayBeCollected,
-				AwaitsFormerServer: v.matchesReplicas && v.entry.IsUnmerged() && !v.hasLocalFault,
-				HasLostRecords:     len(v.lost) > 0 && !v.entry.Lost,
-				Unrepairable:       v.hasLocalFault && (!v.isCaughtUp() || isDamaged),
-				IncompleteFor:      v.incompleteFor,
-				IsCopying:          !v.listed && v.taskRunning,
-				ExpectedBytes:      v.expectedBytes,
-			})
+		replica := s.table.describeReplica(v)
+		isSelected := request.AllVolumes && v.entry.ChangedAt >= request.ChangedSince
+		if isSelected || v.isOpenInMap() || !replica.CaughtUp || replica.Damaged || replica.Unlisted || replica.MayBeCollected {
+			status.Volumes = append(status.Volumes, replica)
 		}
 	}
 	return status
+}
+
+// describeReplica requires t.mutex, and that v has an entry.
+func (t *replicaTable) describeReplica(v *volume) storagerpc.VolumeStatus {
+	isDamaged := v.isDamaged()
+	mayBeCollected := v.id < t.clusterMap.LossAcceptedBelow && v.listed && v.isCaughtUp() && len(v.getIntactRecords()) == 0 && !v.entry.Lost
+	return storagerpc.VolumeStatus{
+		ID: v.id, UsedBytes: v.usedBytes, Full: v.usedBytes >= v.entry.CapacityBytes,
+		Sealed: !v.acceptsAppends(), CaughtUp: v.isCaughtUp(), Damaged: isDamaged,
+		Unlisted: !v.listed, MayBeCollected: mayBeCollected,
+		AwaitsFormerServer: v.matchesReplicas && v.entry.IsUnmerged() && !v.hasLocalFault,
+		HasLostRecords:     len(v.lost) > 0 && !v.entry.Lost,
+		Unrepairable:       v.hasLocalFault && (!v.isCaughtUp() || isDamaged),
+		IncompleteFor:      v.incompleteFor,
+		IsCopying:          !v.listed && v.taskRunning,
+		ExpectedBytes:      v.expectedBytes,
+	}
 }
 
 // GetStatistics returns a snapshot of the server's counters and gauges.

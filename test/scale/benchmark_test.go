@@ -2,6 +2,7 @@
 package scale_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -31,6 +32,7 @@ var (
 	gatewayBatchSize = flag.Int("gateway-batch", 0, "start the gateways last, so many at a time; 0 starts all processes at once")
 	createRate       = flag.Int("rate", 1000, "the creates per second of the load")
 	metadataQuota    = flag.Int("metadata-quota", 0, "the percentage of a core that each metadata server gets once the cluster has formed; 0 sets no limit")
+	metadataCount    = flag.Int("metadata-servers", 0, "the number of metadata servers; 0 is a tenth of the processes")
 	usesTLS          = flag.Bool("tls", false, "encrypt the connections between nodes")
 	plotPath         = flag.String("plot", "", "an absolute path that receives an SVG plot")
 )
@@ -42,10 +44,11 @@ const (
 	warmupDuration = 2 * time.Second
 	faultDelay     = time.Second
 	loadDuration   = 12 * time.Second
+	repairTimeout  = 2 * time.Minute
 )
 
-// BenchmarkManyProcesses forms a cluster, requires that its controller keeps the role and moves
-// no shard while idle and under load, and then kills the controller and a tenth of the metadata servers under load.
+// BenchmarkManyProcesses forms a cluster, requires that its controller keeps the role and moves no shard while idle and under a load
+// that includes the repair of a storage server, and then kills the controller and a tenth of the metadata servers under load.
 func BenchmarkManyProcesses(b *testing.B) {
 	var sizes []float64
 	series := map[string][]float64{}
@@ -77,8 +80,9 @@ func BenchmarkManyProcesses(b *testing.B) {
 // measureCluster returns figures by unit.
 func measureCluster(b *testing.B, processCount int) map[string]float64 {
 	options := localcluster.Options{
-		Gateways: processCount * 40 / 100, MetadataServers: processCount / 10, BackendServers: processCount * 3 / 100,
+		Gateways: processCount * 40 / 100, MetadataServers: cmp.Or(*metadataCount, processCount/10), BackendServers: processCount * 3 / 100,
 		Configure: func(settings *config.Config) {
+			settings.Cluster.RepairDelay, settings.Collection.GracePeriod = "5s", "24h" // The second keeps the padded volumes.
 			if settings.Cluster.ShardCount = 256; *usesTLS {
 				require.NoError(b, settings.EnableTLS())
 			}
@@ -95,17 +99,18 @@ func measureCluster(b *testing.B, processCount int) map[string]float64 {
 	}
 	cluster.WaitForBalance()
 	figures := map[string]float64{"formation-s": time.Since(start).Seconds()}
+	padCluster(b, cluster)
 	time.Sleep(settleDuration)
 	for _, process := range cluster.GetProcesses(config.RoleMetadata) {
 		limitCPU(process)
 	}
 	before := cluster.WaitForBalance()
 	measureIdleCost(b, cluster, figures)
-	measureCost(b, cluster, figures, "loaded", func() { runLoad(b, cluster, *holdDuration) })
 	measureStatus(cluster, figures)
+	measureCost(b, cluster, figures, "loaded", func() { measureRepair(b, cluster, figures) })
 	after := cluster.WaitForBalance()
 	b.Logf("before the fault: %v\n%s", figures, listDecisions(b, cluster))
-	require.Equal(b, before.Controller, after.Controller)
+	require.Equal(b, []any{before.Controller, before.Planner, before.Terms}, []any{after.Controller, after.Planner, after.Terms})
 	require.Equal(b, before.Members, after.Members)
 	require.Equal(b, before.Shards, after.Shards)
 	measureOutage(b, cluster, figures)
@@ -132,6 +137,9 @@ func measureCost(b *testing.B, cluster *clustertest.Cluster, figures map[string]
 	for _, process := range cluster.Processes {
 		processes = append(processes, bench.Process{Role: string(process.Role), PID: process.GetPID()})
 	}
+	current := cluster.GetAdminClient().Watcher.GetMap()
+	planner := cluster.FindProcess(current.FindMember(current.GetPlanner()).Name)
+	processes[slices.Index(cluster.Processes, planner)].Role = "planner"
 	processes[slices.Index(cluster.Processes, controller)].Role = controllerRole
 	countBackendFrames := func() (frameCount float64) {
 		for _, process := range cluster.GetProcesses(config.RoleBackend) {
@@ -143,6 +151,7 @@ func measureCost(b *testing.B, cluster *clustertest.Cluster, figures map[string]
 		return map[string]float64{
 			"-controller-frames/s": readMetric(b, controller, frameMetric), "-controller-writes/s": readMetric(b, controller, "tenure_rpc_writes_total"),
 			"-controller-kB/s": readMetric(b, controller, "tenure_rpc_sent_bytes_total") / 1e3, "-backend-frames/s": countBackendFrames(),
+			"-planner-frames/s": readMetric(b, planner, frameMetric), "-maps/s": readMetric(b, controller, "tenure_controller_maps_total"),
 		}
 	}
 	initialCounts, start := readCounters(), time.Now()
@@ -158,6 +167,26 @@ func measureCost(b *testing.B, cluster *clustertest.Cluster, figures map[string]
 	for unit, count := range readCounters() {
 		figures[phase+unit] = (count - initialCounts[unit]) / time.Since(start).Seconds()
 	}
+}
+
+// measureRepair runs the load, kills a storage server once that has begun, and waits until its volumes have been copied.
+func measureRepair(b *testing.B, cluster *clustertest.Cluster, figures map[string]float64) {
+	servers := cluster.GetProcesses(config.RoleStorage)
+	lost, watcher := servers[len(servers)/2], cluster.GetAdminClient().Watcher
+	var repair sync.WaitGroup
+	var repairDuration time.Duration
+	figures["repaired-replicas"] = float64(watcher.GetMap().Volumes.CountReplicas(lost.Name))
+	repair.Go(func() {
+		time.Sleep(warmupDuration + faultDelay)
+		lost.Kill()
+		for start := time.Now(); repairDuration < repairTimeout && watcher.GetMap().Volumes.RefersTo(lost.Name); repairDuration = time.Since(start) {
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	output := runLoad(b, cluster, *holdDuration)
+	repair.Wait()
+	require.Less(b, repairDuration, repairTimeout)
+	figures["repair-s"], figures["repair-outage-ms"] = repairDuration.Seconds(), findFigure(b, output, `\blongest_outage_ms=`)
 }
 
 // measureStatus adds the duration of one status, and the number of its problems.
@@ -193,9 +222,12 @@ func measureIdleCost(b *testing.B, cluster *clustertest.Cluster, figures map[str
 func measureOutage(b *testing.B, cluster *clustertest.Cluster, figures map[string]float64) {
 	controller, servers := cluster.FindController(), cluster.GetProcesses(config.RoleMetadata)
 	victimCount := len(servers) / 10
-	// The names that sort first are those of the controller's standbys.
+	current := cluster.GetAdminClient().Watcher.GetMap()
+	// The names that sort first are those of the controller's standbys. They die too, unless they own no shards.
 	slices.SortFunc(servers, func(left, right *localcluster.Process) int { return strings.Compare(left.Name, right.Name) })
-	servers = slices.DeleteFunc(servers, func(process *localcluster.Process) bool { return process == controller })
+	servers = slices.DeleteFunc(servers, func(process *localcluster.Process) bool {
+		return process == controller || current.FindMemberByName(process.Name).Dedicated
+	})
 	victims := &localcluster.Cluster{Processes: append(servers[:victimCount], controller)}
 	defer time.AfterFunc(loadStartDelay+warmupDuration+faultDelay, victims.KillAll).Stop()
 	defer func() { b.Log(listDecisions(b, cluster)) }()

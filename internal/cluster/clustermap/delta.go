@@ -60,12 +60,7 @@ func (m *Map) ApplyDeltas(deltas Deltas) (*Map, error) {
 		if err := next.applyScalarsAndShards(m, &deltas[index]); err != nil {
 			return nil, err
 		}
-		for _, id := range deltas[index].RemovedVolumes {
-			next.Volumes = next.Volumes.RemoveVolume(id)
-		}
-		for _, volume := range deltas[index].Volumes {
-			next.Volumes = next.Volumes.PutVolume(volume)
-		}
+		next.Volumes = next.Volumes.applyChanges(deltas[index].RemovedVolumes, deltas[index].Volumes)
 	}
 	next.Members = patchSorted(m.Members, deltas, getMemberKey, func(d *Delta) ([]Member, []IncarnationID) { return d.Members, d.RemovedMembers })
 	next.StorageServers = patchSorted(m.StorageServers, deltas, getStorageServerKey, func(d *Delta) ([]StorageServer, []string) { return d.StorageServers, d.RemovedStorageServers })

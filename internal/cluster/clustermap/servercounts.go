@@ -33,36 +33,36 @@ func (c *serverCounts) findServer(name string) serverCount {
 	return serverCount{name: name}
 }
 
-// replaceVolume returns c, which may be nil, with next counted in place of previous. One of those may be nil. It changes c unless isShared is set.
-func (c *serverCounts) replaceVolume(previous, next *Volume, isShared bool) *serverCounts {
+// replaceVolume returns c, which may be nil, with next counted in place of previous. One of those may be nil. It changes the parts of c that shared lacks.
+func (c *serverCounts) replaceVolume(previous, next *Volume, shared *serverCounts) *serverCounts {
 	if previous != nil && next != nil && slices.Equal(previous.Replicas, next.Replicas) && slices.Equal(previous.FormerServers, next.FormerServers) {
 		return c
 	}
 	if c == nil {
 		c = &serverCounts{}
-	} else if isShared {
+	} else if c == shared {
 		c = new(*c)
 	}
-	c.addVolume(previous, -1, isShared)
-	c.addVolume(next, 1, isShared)
+	c.addVolume(previous, -1, shared)
+	c.addVolume(next, 1, shared)
 	return c
 }
 
-func (c *serverCounts) addVolume(volume *Volume, increment int32, isShared bool) {
+func (c *serverCounts) addVolume(volume *Volume, increment int32, shared *serverCounts) {
 	if volume == nil {
 		return
 	}
 	for _, replica := range volume.Replicas {
-		c.addCounts(serverCount{name: replica.Server, replicaCount: increment}, isShared)
+		c.addCounts(serverCount{name: replica.Server, replicaCount: increment}, shared)
 	}
 	for _, name := range volume.FormerServers {
-		c.addCounts(serverCount{name: name, formerCount: increment}, isShared)
+		c.addCounts(serverCount{name: name, formerCount: increment}, shared)
 	}
 }
 
-func (c *serverCounts) addCounts(added serverCount, isShared bool) {
+func (c *serverCounts) addCounts(added serverCount, shared *serverCounts) {
 	bucket := c.getBucket(added.name)
-	if isShared {
+	if shared != nil && len(*bucket) > 0 && isSameList(*bucket, *shared.getBucket(added.name)) {
 		*bucket = slices.Clone(*bucket)
 	}
 	index, found := searchSorted(*bucket, added.name, getServerCountKey)

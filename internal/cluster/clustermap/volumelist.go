@@ -69,11 +69,20 @@ func (n *volumeNode) countVolumes(states stateSet) (count int) {
 }
 
 // NewVolumeList returns a list of volumes. Of several with one ID it keeps the last.
-func NewVolumeList(volumes ...Volume) (list VolumeList) {
-	for _, volume := range volumes {
-		list = list.replaceVolume(list.FindVolume(volume.ID), &volume, false)
+func NewVolumeList(volumes ...Volume) VolumeList { return VolumeList{}.applyChanges(nil, volumes) }
+
+// applyChanges returns l without removed, and then with volumes. It copies each path of l at most once.
+func (l VolumeList) applyChanges(removed []VolumeID, volumes []Volume) VolumeList {
+	changed := l
+	for _, id := range removed {
+		if previous := changed.FindVolume(id); previous != nil {
+			changed = changed.replaceVolume(previous, nil, l)
+		}
 	}
-	return list
+	for _, volume := range volumes {
+		changed = changed.replaceVolume(changed.FindVolume(volume.ID), &volume, l)
+	}
+	return changed
 }
 
 // FindVolume returns the volume with the given ID, or nil.
@@ -95,31 +104,28 @@ func (l VolumeList) CountVolumes(states ...VolumeState) int {
 
 // PutVolume returns l with volume added, or in place of the one with its ID.
 func (l VolumeList) PutVolume(volume Volume) VolumeList {
-	return l.replaceVolume(l.FindVolume(volume.ID), &volume, true)
+	return l.replaceVolume(l.FindVolume(volume.ID), &volume, l)
 }
 
 // RemoveVolume returns l without the volume with the given ID.
 func (l VolumeList) RemoveVolume(id VolumeID) VolumeList {
-	if previous := l.FindVolume(id); previous != nil {
-		return l.replaceVolume(previous, nil, true)
-	}
-	return l
+	return l.applyChanges([]VolumeID{id}, nil)
 }
 
-// replaceVolume returns l with next in place of previous. One of those may be nil. It changes l unless isShared is set.
-func (l VolumeList) replaceVolume(previous, next *Volume, isShared bool) VolumeList {
-	root := l.root.replaceVolume(rootShift, previous, next, isShared)
+// replaceVolume returns l with next in place of previous. One of those may be nil. It changes the parts of l that shared, its source, lacks.
+func (l VolumeList) replaceVolume(previous, next *Volume, shared VolumeList) VolumeList {
+	root := l.root.replaceVolume(rootShift, previous, next, shared.root)
 	if root == nil {
 		return VolumeList{}
 	}
-	return VolumeList{root: root, servers: l.servers.replaceVolume(previous, next, isShared)}
+	return VolumeList{root: root, servers: l.servers.replaceVolume(previous, next, shared.servers)}
 }
 
 // replaceVolume is VolumeList.replaceVolume for the subtree n, which may be nil.
-func (n *volumeNode) replaceVolume(shift int, previous, next *Volume, isShared bool) *volumeNode {
+func (n *volumeNode) replaceVolume(shift int, previous, next *Volume, shared *volumeNode) *volumeNode {
 	if n == nil {
 		n = &volumeNode{}
-	} else if isShared {
+	} else if n == shared {
 		n = new(*n)
 	}
 	var id VolumeID
@@ -135,7 +141,10 @@ func (n *volumeNode) replaceVolume(shift int, previous, next *Volume, isShared b
 	if digit := id >> shift % digitCount; shift == 0 {
 		n.volumes[digit] = next
 	} else {
-		n.children[digit] = n.children[digit].replaceVolume(shift-digitBitCount, previous, next, isShared)
+		if shared != nil {
+			shared = shared.children[digit]
+		}
+		n.children[digit] = n.children[digit].replaceVolume(shift-digitBitCount, previous, next, shared)
 	}
 	return n
 }
@@ -239,7 +248,7 @@ func (l *VolumeList) UnmarshalMsg(input []byte) ([]byte, error) {
 		if int64(volume.ID) <= previousID {
 			return nil, fmt.Errorf("volume %d follows volume %d, expected a higher ID", volume.ID, previousID)
 		}
-		decoded, previousID = decoded.replaceVolume(nil, volume, false), int64(volume.ID)
+		decoded, previousID = decoded.replaceVolume(nil, volume, VolumeList{}), int64(volume.ID)
 	}
 	*l = decoded
 	return input, nil

@@ -63,7 +63,8 @@ func (d *distributor) handleFollow(request *followRequest) (*followReply, error)
 	defer d.mutex.Unlock()
 	update, peer := w.history.Load().buildUpdate(request.KnownVersion), request.Follower.GetPeer()
 	d.subscriptions = slices.DeleteFunc(d.subscriptions, func(listed subscription) bool { return listed.follower == peer })
-	d.subscriptions = append(d.subscriptions, subscription{follower: peer, sentVersion: update.Position.Version, expiresAt: w.runtime.Now() + w.options.PollInterval})
+	expiresAt := w.runtime.Now() + w.options.PollInterval
+	d.subscriptions = append(d.subscriptions, subscription{follower: peer, sentVersion: update.Position.Version, expiresAt: expiresAt})
 	reply := &followReply{Update: update, ReadAge: max(0, arrivedAt-readAt)}
 	if w.options.Layouts != nil {
 		reply.LayoutVersion = w.options.Layouts.GetLayoutVersion()

@@ -129,7 +129,9 @@ func (f *follower) selectSource(current *clustermap.Map) *clustermap.Member {
 	first := int(f.watcher.runtime.Random() % uint64(len(current.Members)))
 	members := slices.Concat(current.Members[first:], current.Members[:first])
 	for _, isAccepted := range []func(*clustermap.Member) bool{
-		func(member *clustermap.Member) bool { return isOwner(member) && member.Incarnation != f.failedSource }, isOwner, func(*clustermap.Member) bool { return true },
+		func(member *clustermap.Member) bool { return isOwner(member) && member.Incarnation != f.failedSource },
+		isOwner,
+		func(*clustermap.Member) bool { return true },
 	} {
 		for index := range members {
 			if member := &members[index]; isAccepted(member) && isResponsive(member) {

@@ -20,7 +20,7 @@ const (
 	// refreshPauseFactor paces RequestRefresh, as a multiple of the duration of the previous read. So slow backend servers get fewer such reads.
 	refreshPauseFactor = 4
 	// Until the first map is known, reads are 1/startupPauseDivisor of the time since the start apart.
-	startupPauseDivisor = 8
+	startupPauseDivisor = 16
 )
 
 // refreshTimeout limits a Refresh call.
@@ -112,11 +112,15 @@ func newWatcher(runtime sched.Runtime, options Options, logger *slog.Logger) *Wa
 func (w *Watcher) startReads(ctx context.Context, store backend.Backend) {
 	w.store = store
 	w.runtime.Go(func() {
-		for createdAt := w.runtime.Now(); ctx.Err() == nil; {
+		for createdAt, previousDuration := w.runtime.Now(), time.Duration(0); ctx.Err() == nil; {
 			startedAt := w.runtime.Now()
 			w.readNewestMap()
+			readDuration := w.runtime.Now() - startedAt
+			if w.GetMap() == nil { // A read that has waited for the backend's start shows no load.
+				readDuration, previousDuration = min(readDuration, previousDuration), w.selectEmptyReadDuration(readDuration)
+			}
 			for endedAt := w.runtime.Now(); ctx.Err() == nil; {
-				interval := w.getReadInterval(endedAt-startedAt, endedAt-createdAt)
+				interval := w.getReadInterval(readDuration, endedAt-createdAt)
 				if interval <= w.runtime.Now()-endedAt {
 					break
 				}
@@ -124,6 +128,16 @@ func (w *Watcher) startReads(ctx context.Context, store backend.Backend) {
 			}
 		}
 	})
+}
+
+// selectEmptyReadDuration returns readDuration if the latest read has found no map, and 0 after any other result.
+func (w *Watcher) selectEmptyReadDuration(readDuration time.Duration) time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if errors.Is(w.lastError, ErrNoMap) {
+		return readDuration
+	}
+	return 0
 }
 
 // getReadInterval returns the pause after a read that took readDuration, and ended age after the Watcher's start.

@@ -33,11 +33,13 @@ type Check struct {
 	MetadataServers, StorageServers []rpc.Peer
 	// RepairDelay is that of PublisherDependencies.
 	RepairDelay time.Duration
+	// BaseMap is that of mapstore.Options.
+	BaseMap *clustermap.Map
 }
 
 // ConfirmBackend fails unless the disks that hold the map are current. It serves a command that answers from the map alone.
 func (c *Check) ConfirmBackend() error {
-	current, err := loadMap(c.Endpoint.Runtime, c.Client)
+	current, err := c.loadMap(c.Client)
 	if err != nil {
 		return err
 	}
@@ -57,10 +59,10 @@ func (c *Check) CheckFirstMap(current *clustermap.Map) error {
 // waiver has waivedNames. If switching has the map's slot, the map is read from there, since that slot's import waits for the result.
 func (c *Check) ListObservations(switching backend.Backend, waivedNames []string) ([]backendrpc.Observation, error) {
 	defer c.Client.ForgetObservations()
-	current, err := loadMap(c.Endpoint.Runtime, switching)
+	current, err := c.loadMap(switching)
 	isLocalRead := !errors.Is(err, backendrpc.ErrTopologyMismatch)
 	if !isLocalRead {
-		current, err = loadMap(c.Endpoint.Runtime, c.Client)
+		current, err = c.loadMap(c.Client)
 	}
 	if current == nil {
 		return nil, err
@@ -75,8 +77,8 @@ func (c *Check) ListObservations(switching backend.Backend, waivedNames []string
 }
 
 // loadMap returns nil if the backend has no map.
-func loadMap(runtime sched.Runtime, store backend.Backend) (*clustermap.Map, error) {
-	current, err := mapstore.LoadMap(runtime, store, nil)
+func (c *Check) loadMap(store backend.Backend) (*clustermap.Map, error) {
+	current, err := mapstore.LoadMap(c.Endpoint.Runtime, store, c.BaseMap)
 	if err != nil && !errors.Is(err, mapstore.ErrNoMap) {
 		return nil, fmt.Errorf("waiting for the backend servers: %w", err)
 	}

@@ -55,7 +55,7 @@ func (c *Check) checkStart(store backend.Backend, skippedCount int) (err error) 
 		}
 		positions.Disks = new(identity.PollPositions(c.Endpoint, c.StorageServers))
 	}
-	if local.Map, err = loadMap(c.Endpoint.Runtime, store); err != nil {
+	if local.Map, err = c.loadMap(store); err != nil {
 		return err
 	}
 	if local.ProposedVersion, err = mapstore.ReadProposedVersion(store); err != nil {

@@ -24,7 +24,8 @@ var (
 
 // NewNameConflict returns the ErrRejected for a second process with the name of holder.
 func NewNameConflict(holder clustermap.Node) error {
-	return fmt.Errorf("%w: the name %q belongs to the process that runs at %s; stop that process first, or use another name", ErrRejected, holder.Name, holder.Address)
+	return fmt.Errorf("%w: the name %q belongs to the process that runs at %s; stop that process first, or use another name",
+		ErrRejected, holder.Name, holder.Address)
 }
 
 // StorageRegistration claims Node.Name for a storage process. It is a heartbeat once the map lists BootID.

@@ -1,4 +1,7 @@
-// Package planner registers and observes storage servers, allocates volumes, and repairs their replicas.
+// Package planner registers and observes storage servers (R23, R24), allocates volumes, and repairs their replicas (R18, R27).
+// It changes the map only through plans, which the controller checks and commits (R37).
+//
+// One goroutine runs the rounds, one submits plans, and one runs for each copy. A Planner keeps nothing that its successor needs.
 package planner
 
 import (

@@ -15,7 +15,8 @@ func drawUsages(t *rapid.T) (volumes []volumeUsage) {
 	for id := range clustermap.VolumeID(8) {
 		if rapid.Bool().Draw(t, "has row") {
 			volumes = append(volumes, volumeUsage{
-				ID: id, LiveBytes: rapid.Int64Range(0, 50).Draw(t, "live bytes"), ScanEntryCount: 1, Lifetime: rapid.SampledFrom([]clustermap.ClusterTime{0, 100}).Draw(t, "lifetime"),
+				ID: id, LiveBytes: rapid.Int64Range(0, 50).Draw(t, "live bytes"), ScanEntryCount: 1,
+				Lifetime:       rapid.SampledFrom([]clustermap.ClusterTime{0, 100}).Draw(t, "lifetime"),
 				MisplacedBytes: max(0, rapid.Int64Range(-100, 50).Draw(t, "misplaced bytes")), NeedsThreeCopies: rapid.Bool().Draw(t, "needs three copies"),
 			})
 		}

@@ -119,7 +119,8 @@ func getWatcherOptions(environment Environment, options Options) mapstore.Option
 // startRelayingFollower is StartFollower for a role that takes its maps from the metadata servers.
 // actsOnMap reports whether the role uses its argument for more than its own registration.
 func startRelayingFollower(ctx context.Context, environment Environment, options Options, actsOnMap func(*clustermap.Map) bool) Follower {
-	watcher := mapstore.NewFollowingWatcher(ctx, environment.Endpoint, environment.Node.GetPeer(), environment.Backend, getWatcherOptions(environment, options), environment.Logger)
+	self, watcherOptions := environment.Node.GetPeer(), getWatcherOptions(environment, options)
+	watcher := mapstore.NewFollowingWatcher(ctx, environment.Endpoint, self, environment.Backend, watcherOptions, environment.Logger)
 	if environment.BackendClient != nil {
 		NewHistoryCheck(environment, options).StartFollowing(ctx, func() bool { return watcher.GetMap() != nil && actsOnMap(watcher.GetMap()) })
 	}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -43,7 +44,7 @@ var probeMethod = NewMethod[Empty, Empty]("rpc.probe", LaneLiveness)
 type HealthTable struct {
 	runtime   sched.Runtime
 	transport Transport
-	// peers is replaced for each new peer, so that a lookup takes no lock.
+	// peers is replaced to add newPeers, so that a lookup takes no lock.
 	peers        atomic.Pointer[map[Peer]*Health]
 	isClosed     atomic.Bool
 	relayedCount atomic.Uint64
@@ -59,6 +60,9 @@ type HealthTable struct {
 	hasRelayedPeer bool
 
 	mutex sync.Mutex
+	// newPeers holds those that peers lacks. Copying peers for each would be quadratic, so that waits for as many lookups as it has.
+	newPeers    map[Peer]*Health
+	lookupCount int
 	// added holds the peers that the monitor takes over at its next tick.
 	added            []*Health
 	isMonitorRunning bool
@@ -66,7 +70,7 @@ type HealthTable struct {
 
 // NewHealthTable returns the table of transport, and registers the handlers of probes and of relayed calls.
 func NewHealthTable(runtime sched.Runtime, transport Transport) *HealthTable {
-	table := &HealthTable{runtime: runtime, transport: transport}
+	table := &HealthTable{runtime: runtime, transport: transport, newPeers: map[Peer]*Health{}}
 	table.peers.Store(&map[Peer]*Health{})
 	probeMethod.HandleInline(table.getEndpoint(), func(request *Empty, respond func(*Empty, error)) { respond(request, nil) })
 	paddedProbeMethod.HandleInline(table.getEndpoint(), func(request *padding, respond func(*padding, error)) { respond(request, nil) })
@@ -97,18 +101,32 @@ func (t *HealthTable) GetHealth(peer Peer) *Health {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	peers := *t.peers.Load()
-	if peers[peer] == nil {
-		extended := maps.Clone(peers)
-		extended[peer] = &Health{table: t, peer: peer, hedgeBudget: maxHedgeBudget}
-		t.peers.Store(&extended)
-		return extended[peer]
+	health := cmp.Or((*t.peers.Load())[peer], t.newPeers[peer])
+	if health == nil {
+		health = &Health{table: t, peer: peer, hedgeBudget: maxHedgeBudget}
+		t.newPeers[peer] = health
 	}
-	return peers[peer]
+	if t.lookupCount++; t.lookupCount >= len(*t.peers.Load()) {
+		t.mergeNewPeers()
+	}
+	return health
+}
+
+// mergeNewPeers requires t.mutex.
+func (t *HealthTable) mergeNewPeers() {
+	if t.lookupCount = 0; len(t.newPeers) > 0 {
+		merged := maps.Clone(*t.peers.Load())
+		maps.Copy(merged, t.newPeers)
+		clear(t.newPeers)
+		t.peers.Store(&merged)
+	}
 }
 
 // ListFailedPeers returns, in no order, the peers to which a call has timed out or lost its connection within maxAge.
 func (t *HealthTable) ListFailedPeers(maxAge time.Duration) (peers []Peer) {
+	t.mutex.Lock()
+	t.mergeNewPeers()
+	t.mutex.Unlock()
 	for peer, health := range *t.peers.Load() {
 		health.mutex.Lock()
 		if health.hasFailed && t.runtime.Now()-health.lastFailureTime <= maxAge || health.directState != PeerResponsive {
@@ -137,6 +155,7 @@ func (t *HealthTable) runMonitor() {
 	var monitored []*Health
 	for timer := t.runtime.NewSignal(); !t.isClosed.Load(); {
 		t.mutex.Lock()
+		t.mergeNewPeers()
 		monitored, t.added = append(monitored, t.added...), t.added[:0]
 		t.isMonitorRunning = len(monitored) > 0
 		t.mutex.Unlock()

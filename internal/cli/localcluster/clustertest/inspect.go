@@ -63,7 +63,7 @@ func (c *Cluster) WaitForMap(predicate func(*clustermap.Map) bool) (current *clu
 	return current
 }
 
-// WaitForBalance waits until every running metadata server is a member, and they serve equal shares of the shards.
+// WaitForBalance waits until every running metadata server is a member, and those that are not dedicated serve equal shares of the shards.
 func (c *Cluster) WaitForBalance() *clustermap.Map {
 	c.t.Helper()
 	return c.WaitForMap(func(current *clustermap.Map) bool {
@@ -80,12 +80,18 @@ func (c *Cluster) WaitForBalance() *clustermap.Map {
 				runningCount++
 			}
 		}
+		ownerCount := runningCount
+		for _, member := range current.Members {
+			if member.Dedicated {
+				ownerCount--
+			}
+		}
 		for name, count := range shardCounts {
-			if !c.FindProcess(name).IsRunning() || count > (len(current.Shards)+runningCount-1)/runningCount {
+			if !c.FindProcess(name).IsRunning() || count > (len(current.Shards)+ownerCount-1)/max(ownerCount, 1) {
 				return false
 			}
 		}
-		return len(shardCounts) == min(runningCount, len(current.Shards))
+		return len(shardCounts) == min(ownerCount, len(current.Shards))
 	})
 }
 
