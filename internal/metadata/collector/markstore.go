@@ -157,14 +157,11 @@ func (m *markStore) spillIfDue(current *clustermap.Map) {
 	}
 }
 
-// takeDueMarks removes and returns the marks below each cache's Retention.RefreshBefore.
+// takeDueMarks removes and returns the marks below each cache's time in hands.
 // takenBefore has, for each cache, the write time below which no mark remains.
-func (m *markStore) takeDueMarks(current *clustermap.Map) (due []dueMark, takenBefore cacheTimes) {
+func (m *markStore) takeDueMarks(current *clustermap.Map, hands cacheTimes) (due []dueMark, takenBefore cacheTimes) {
 	var mutex sync.Mutex
-	caches, takenBefore := listCaches(current), cacheTimes{}
-	for _, cache := range caches {
-		takenBefore[cache.ID] = cache.Retention.RefreshBefore
-	}
+	caches, takenBefore := listCaches(current), maps.Clone(hands)
 	m.runOnShards("reading the marks of cache hits", func(id clustermap.ShardID, files *shardFiles) error {
 		err := files.listIfDue(m.Endpoint.Runtime.Now(), len(caches) > 0)
 		// A file of a bucket that a newer map has made a cache is stored after current.
@@ -173,7 +170,7 @@ func (m *markStore) takeDueMarks(current *clustermap.Map) (due []dueMark, takenB
 			return !isOfCache && file.storedAt < current.ClusterTime
 		})
 		for _, cache := range caches {
-			scope, end := markScope{id, cache.ID}, cache.Retention.RefreshBefore
+			scope, end := markScope{id, cache.ID}, hands[cache.ID]
 			cutoff, _ := clustermap.GetCutoff(current, cache.ID, "")
 			stored, storedBefore, takeErr := files.takeMarks(cache.ID, cutoff, end)
 			if !files.isListed {

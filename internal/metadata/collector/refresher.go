@@ -43,6 +43,7 @@ type refresher struct {
 
 	// Only runRound's goroutine uses these, apart from marks.buffer.
 	marks markStore
+	hands refreshHands
 	// queue has the due marks whose refresh has not started, oldest first. It should be empty at deadline.
 	queue    []dueMark
 	deadline time.Duration
@@ -145,12 +146,13 @@ func (r *refresher) runRound() {
 	runtime.Sleep(max(roundEnd-runtime.Now(), 0))
 }
 
-// queueDueMarks sets a deadline for the marks that the planner has made due, unless earlier ones have missed theirs.
+// queueDueMarks sets a deadline for the marks that the hands have passed, unless earlier ones have missed theirs.
 func (r *refresher) queueDueMarks(current *clustermap.Map) {
 	r.marks.followCaches(current)
 	r.marks.followShards(current)
-	due, takenBefore := r.marks.takeDueMarks(current)
-	if now := r.Endpoint.Runtime.Now(); len(r.queue) == 0 && !maps.Equal(takenBefore, r.takenBefore) && hasReachedRefreshBefore(current, takenBefore) {
+	r.hands.advanceHands(current, r.Endpoint.Runtime.Now(), r.options.getBucketInterval())
+	due, takenBefore := r.marks.takeDueMarks(current, r.hands.times)
+	if now := r.Endpoint.Runtime.Now(); len(r.queue) == 0 && !maps.Equal(takenBefore, r.takenBefore) && r.hands.areReachedBy(takenBefore) {
 		r.deadline = now + r.options.getBucketInterval()*refreshSpreadPercent/100
 	}
 	if r.takenBefore = takenBefore; len(due) > 0 {
