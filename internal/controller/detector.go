@@ -28,6 +28,7 @@ type detector struct {
 	timing   liveness.Timing
 	node     clustermap.Node
 	arbiter  *controllerrpc.Arbiter
+	owner    Owner
 	// getBusyTime may be nil.
 	getBusyTime func() time.Duration
 	// findTermMap returns nil unless this process leads.
@@ -41,6 +42,7 @@ type detector struct {
 	table       *liveness.Table
 	meter       utilizationMeter
 	utilization float64
+	requests    requestMeter
 }
 
 func newDetector(dependencies Dependencies, timing liveness.Timing, findTermMap func() *clustermap.Map, notifyChange func()) *detector {
@@ -48,7 +50,8 @@ func newDetector(dependencies Dependencies, timing liveness.Timing, findTermMap 
 	d := &detector{
 		endpoint: endpoint, relaying: endpoint.WithRelays(clustermap.ListRelays(dependencies.Watcher)), runtime: runtime, backend: dependencies.Backend,
 		watcher: dependencies.Watcher, timing: timing, node: dependencies.Node, arbiter: controllerrpc.ServeArbiter(endpoint),
-		getBusyTime: dependencies.GetBusyTime, findTermMap: findTermMap, notifyChange: notifyChange, wake: runtime.NewSignal(), table: liveness.NewTable(timing),
+		owner: dependencies.Owner, getBusyTime: dependencies.GetBusyTime, findTermMap: findTermMap, notifyChange: notifyChange,
+		wake: runtime.NewSignal(), table: liveness.NewTable(timing),
 	}
 	d.self.Store(uint64(dependencies.Owner.GetReport().Incarnation))
 	return d
@@ -83,7 +86,7 @@ func (d *detector) isCongested() bool {
 func (d *detector) buildProbeReply(isLeading bool) *controllerrpc.ProbeReply {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	reply := &controllerrpc.ProbeReply{Incarnation: d.getSelf(), Leading: isLeading, Utilization: d.utilization}
+	reply := &controllerrpc.ProbeReply{Incarnation: d.getSelf(), Leading: isLeading, Utilization: d.utilization, IsServing: d.runtime.Now() < d.requests.servingUntil}
 	d.table.DescribeSelf(d.runtime.Now(), cmp.Or(d.watcher.GetMap(), &clustermap.Map{}).Controller, reply)
 	return reply
 }
@@ -106,7 +109,7 @@ func (d *detector) runObservations(ctx context.Context) {
 			if d.wake.Wait(remaining) {
 				continue
 			}
-			d.startStep(records)
+			d.startStep(current, records)
 		}
 		d.wake.Wait(max(0, nextTickAt-d.runtime.Now()))
 	}
@@ -121,13 +124,17 @@ func (d *detector) startTick(current *clustermap.Map, isLeading bool) []*livenes
 			return member.Incarnation != current.Controller && member.Incarnation != self
 		})
 	}
+	var requestCount uint64
+	d.owner.VisitShardLoads(func(_ clustermap.ShardID, _ clustermap.Version, count uint64) { requestCount += count })
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.requests.recordSample(d.runtime.Now(), d.timing.GetCallTimeout(), requestCount)
 	if d.getBusyTime != nil {
 		d.utilization = d.meter.recordSample(d.runtime.Now(), d.getBusyTime())
 	}
 	records := d.table.StartTick(d.runtime.Now(), self, current, watched)
 	for _, record := range records {
+		d.confirmSilence(current, record)
 		d.startList(record)
 		d.startProbe(record)
 	}
@@ -135,11 +142,12 @@ func (d *detector) startTick(current *clustermap.Map, isLeading bool) []*livenes
 	return records
 }
 
-func (d *detector) startStep(records []*liveness.Record) {
+func (d *detector) startStep(current *clustermap.Map, records []*liveness.Record) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.table.StartStep()
+	d.table.StartStep(d.runtime.Now())
 	for _, record := range records {
+		d.confirmSilence(current, record)
 		d.startProbe(record)
 	}
 }
@@ -156,7 +164,8 @@ func (d *detector) startList(record *liveness.Record) {
 
 // startProbe needs d.mutex.
 func (d *detector) startProbe(record *liveness.Record) {
-	if peer := record.Member.GetPeer(); record.Member.Incarnation != d.getSelf() && d.table.StartProbe(record, d.relaying.GetHealth(peer).GetState()) {
+	peer := record.Member.GetPeer()
+	if record.Member.Incarnation != d.getSelf() && d.table.StartProbe(d.runtime.Now(), record, d.relaying.GetHealth(peer).GetState()) {
 		controllerrpc.Probe.Send(d.endpoint, peer, d.timing.GetCallTimeout(), &rpc.Empty{}, func(reply *controllerrpc.ProbeReply, err error) {
 			d.updateRecord(record, func(now time.Duration) { d.table.RecordProbe(now, record, reply, err) })
 		})
@@ -168,7 +177,7 @@ func (d *detector) updateRecord(record *liveness.Record, update func(now time.Du
 	defer d.mutex.Unlock()
 	before := d.table.GetRow(record)
 	update(d.runtime.Now())
-	if after := d.table.GetRow(record); after.State.IsFailed() && !before.State.IsFailed() || after.IsSuspected && !before.IsSuspected {
+	if after := d.table.GetRow(record); after.State >= liveness.StateStopped && after.State != before.State || after.IsSuspected && !before.IsSuspected {
 		d.notifyChange()
 	}
 }

@@ -93,7 +93,8 @@ func (o *ownershipManager) handleMemberReport(report *controllerrpc.MemberReport
 
 // checkNameConflict keeps two running processes with one name from sealing each other in turn.
 func (o *ownershipManager) checkNameConflict(current *clustermap.Map, node clustermap.Node) error {
-	if other := current.FindMemberByName(node.Name); other != nil && other.Address != node.Address && !o.detector.takeSnapshot().GetState(other.Incarnation).IsFailed() {
+	other := current.FindMemberByName(node.Name)
+	if other != nil && other.Address != node.Address && !o.detector.takeSnapshot().GetState(other.Incarnation).IsFailed() {
 		if err := probeNameHolder(o.endpoint, other.Node, o.options.getTickInterval()); err != nil && o.maps.getMap().FindMember(other.Incarnation) != nil {
 			return err // Otherwise the holder was sealed during the probe, and it is the one that must exit.
 		}
@@ -236,8 +237,9 @@ func (o *ownershipManager) recordHandoffs(draft *clustermap.Draft, snapshot *liv
 
 func (o *ownershipManager) updateSlowMembers(draft *clustermap.Draft, snapshot *liveness.Snapshot, now time.Duration) {
 	policy := slowMemberPolicy{
-		summaries: o.gateways.latencies.summarizeWindow(now), getUtilization: func(member clustermap.IncarnationID) float64 { return snapshot.Rows[member].Utilization },
-		hasFullWindow: now-o.startedAt >= latencyWindowSeconds*time.Second, logger: o.logger,
+		summaries:      o.gateways.latencies.summarizeWindow(now),
+		getUtilization: func(member clustermap.IncarnationID) float64 { return snapshot.Rows[member].Utilization },
+		hasFullWindow:  now-o.startedAt >= latencyWindowSeconds*time.Second, logger: o.logger,
 	}
 	for _, member := range draft.Members {
 		// A dedicated member has no shards to move, and its role makes it late.

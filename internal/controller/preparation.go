@@ -35,6 +35,7 @@ func (p *takeoverPreparer) prepareTakeover(current *clustermap.Map, snapshot *li
 	p.preparedAt[member] = now
 	suspicion := &controllerrpc.Suspicion{Member: member, Successors: liveness.PredictSuccessors(current, snapshot, member)}
 	for _, successor := range suspicion.Successors {
-		controllerrpc.PrepareTakeover.Send(p.endpoint, current.FindMember(successor).GetPeer(), snapshot.Timing.GetCallTimeout(), suspicion, func(*rpc.Empty, error) {})
+		peer := current.FindMember(successor).GetPeer()
+		controllerrpc.PrepareTakeover.Send(p.endpoint, peer, snapshot.Timing.GetCallTimeout(), suspicion, func(*rpc.Empty, error) {})
 	}
 }

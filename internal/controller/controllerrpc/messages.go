@@ -215,6 +215,8 @@ type ProbeReply struct {
 	Utilization float64
 	// UnreachableController is the controller of the server's map, if the server's latest probe of it has failed.
 	UnreachableController clustermap.IncarnationID
+	// IsServing is set if the server has recently had requests for its shards.
+	IsServing bool
 	// Deficit is the server's own, or 0 unless it has seen a sign of a partition.
 	Deficit clustermap.Deficit
 }

@@ -2063,9 +2063,9 @@ func (z PingCounts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Incarnation"
-	o = append(o, 0x86, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x87, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	// string "Leading"
 	o = append(o, 0xa7, 0x4c, 0x65, 0x61, 0x64, 0x69, 0x6e, 0x67)
@@ -2079,6 +2079,9 @@ func (z *ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "UnreachableController"
 	o = append(o, 0xb5, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72)
 	o = msgp.AppendUint64(o, uint64(z.UnreachableController))
+	// string "IsServing"
+	o = append(o, 0xa9, 0x49, 0x73, 0x53, 0x65, 0x72, 0x76, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.IsServing)
 	// string "Deficit"
 	o = append(o, 0xa7, 0x44, 0x65, 0x66, 0x69, 0x63, 0x69, 0x74)
 	o = msgp.AppendUint8(o, uint8(z.Deficit))
@@ -2141,6 +2144,12 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.UnreachableController = clustermap.IncarnationID(zb0003)
 			}
+		case "IsServing":
+			z.IsServing, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsServing")
+				return
+			}
 		case "Deficit":
 			{
 				var zb0004 uint8
@@ -2165,7 +2174,7 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ProbeReply) Msgsize() (s int) {
-	s = 1 + 12 + msgp.Uint64Size + 8 + msgp.BoolSize + 15 + msgp.BoolSize + 12 + msgp.Float64Size + 22 + msgp.Uint64Size + 8 + msgp.Uint8Size
+	s = 1 + 12 + msgp.Uint64Size + 8 + msgp.BoolSize + 15 + msgp.BoolSize + 12 + msgp.Float64Size + 22 + msgp.Uint64Size + 10 + msgp.BoolSize + 8 + msgp.Uint8Size
 	return
 }
 

@@ -47,6 +47,9 @@ func (t *Table) RecordList(now time.Duration, record *Record, sequence uint64, e
 	if err == nil && lease.isListed {
 		lease.age += min(now-lease.listedAt-backendDelay, 2*tick)
 	}
+	if err == nil {
+		t.applyListToSilence(now, record, sequence > lease.sequence)
+	}
 	if err == nil && sequence > lease.sequence {
 		if lease.sequence != 0 {
 			t.renewedAt = now
@@ -66,14 +69,15 @@ func (t *Table) RecordList(now time.Duration, record *Record, sequence uint64, e
 		lease.lateAt = now
 	}
 	t.applyRefusal(record)
-	if state := t.getState(record); state == StateExpired {
+	if state := t.getState(record); state == StateExpired || state == StateStopped {
 		t.probationNames[record.Member.Name] = true
 	} else if !state.IsFailed() && now-lease.lateAt >= t.timing.Lease {
 		delete(t.probationNames, record.Member.Name)
 	}
 }
 
-// getRenewalCredit returns by how much a new batch lowers the age of a lease. It does not prove that the member runs, since the put of a dead process can land late.
+// getRenewalCredit returns by how much a new batch lowers the age of a lease.
+// It does not prove that the member runs, since the put of a dead process can land late.
 func (t *Table) getRenewalCredit(now time.Duration, record *Record, backendDelay time.Duration) time.Duration {
 	switch probes := &record.probes; {
 	case probes.cutOffAt > probes.activeAt && t.isRecent(now, probes.cutOffAt):

@@ -163,13 +163,15 @@ func (p *planner) planIsolation() {
 	}
 }
 
-// findReasonToSeal returns "" unless state suffices for a seal.
-func findReasonToSeal(state State) string {
-	switch state {
-	case StateExited:
+// findReasonToSeal returns "" unless the state of member suffices for a seal.
+func (s *Snapshot) findReasonToSeal(current *clustermap.Map, member clustermap.IncarnationID) string {
+	switch state := s.GetState(member); {
+	case state == StateExited:
 		return "its process has exited"
-	case StateExpired:
+	case state == StateExpired:
 		return "its lease has expired"
+	case state == StateStopped && s.canSealEarly(current):
+		return "its log has stopped, and several servers find it silent"
 	}
 	return ""
 }
@@ -180,7 +182,7 @@ func (p *planner) planSeals() {
 	trustsProbes := answers.IntersectsEveryMajority() && slices.ContainsFunc(p.draft.Members, p.isPreferred)
 	for _, member := range p.draft.Members {
 		state := p.GetState(member.Incarnation)
-		reason := findReasonToSeal(state)
+		reason := p.findReasonToSeal(&p.draft.Map, member.Incarnation)
 		if reason == "" && (trustsProbes && !state.IsReachable() || p.isPartitioned(member.Incarnation)) && p.mustReleaseShards(member) {
 			reason = "it must release shards, and is unreachable"
 		}

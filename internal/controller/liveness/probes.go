@@ -34,6 +34,8 @@ const (
 type probeEvidence struct {
 	contact   contact
 	isPending bool
+	// startedAt is when the latest probe started. The member counts as punctual from punctualFrom.
+	startedAt, punctualFrom time.Duration
 	// failedCount counts the probes that have failed since the last answer, and lastError is the latest one's result.
 	failedCount int
 	lastError   error
@@ -57,17 +59,28 @@ func (r *Record) isRunningUnheard() bool {
 }
 
 // StartProbe reports whether the caller must probe record's member, and then call RecordProbe. route is the transport's state of its address.
-func (t *Table) StartProbe(record *Record, route rpc.PeerState) bool {
+func (t *Table) StartProbe(now time.Duration, record *Record, route rpc.PeerState) bool {
 	probes := &record.probes
-	if probes.route = route; probes.isPending {
+	if probes.route = route; probes.isPending || !t.isProbeDue(record) {
 		return false
 	}
-	stepCount, phase := uint64(stepsPerTick), uint64(0)
-	if t.getState(record) == StateResponsive && record.lease.age < t.timing.GetTick()*3/2 && record.Member.Incarnation != t.controller {
-		stepCount, phase = max(stepCount, uint64(len(t.records)+probeBudget-1)/probeBudget), uint64(record.Member.Incarnation^t.self)
+	probes.isPending, probes.startedAt = true, now
+	return true
+}
+
+// isProbeDue is true in every step for a member with clients, and otherwise in every tick. Healthy members other than the controller share probeBudget.
+func (t *Table) isProbeDue(record *Record) bool {
+	stepCount, maxAge := uint64(stepsPerTick), t.timing.GetTick()*3/2
+	if t.getState(record) != StateResponsive {
+		return t.stepIndex%stepCount == 0
 	}
-	probes.isPending = (t.stepIndex+phase)%stepCount == 0
-	return probes.isPending
+	if record.probes.reply.IsServing {
+		stepCount, maxAge = 1, t.timing.GetStep()
+	}
+	if record.lease.age < maxAge && record.Member.Incarnation != t.controller {
+		stepCount = max(stepCount, uint64(len(t.records)+probeBudget-1)/probeBudget)
+	}
+	return (t.stepIndex+uint64(record.Member.Incarnation^t.self))%stepCount == 0
 }
 
 // RecordProbe records the result of one probe.
@@ -83,8 +96,11 @@ func (t *Table) RecordProbe(now time.Duration, record *Record, reply *controller
 		return
 	}
 	if probes.contact == contactNone {
-		t.firstAnswerAt, t.answeredMembers[record.Member.Incarnation] = now, true
+		t.firstAnswerAt, t.answeredMembers[record.Member.Incarnation], probes.punctualFrom = now, true, now+t.timing.Lease
+	} else if probes.failedCount > 0 || now-probes.startedAt > t.timing.GetStep() {
+		probes.punctualFrom = t.getPenaltyEnd(now)
 	}
+	record.silence = silenceEvidence{}
 	probes.contact, probes.failedCount, probes.unheardScore, probes.reply = contactAnswered, 0, 0, *reply
 	if reply.Incarnation != record.Member.Incarnation {
 		probes.contact = contactEnded

@@ -50,7 +50,8 @@ func (p *planner) selectPlanner() clustermap.IncarnationID {
 		return 0
 	}
 	isCutOff := p.Reach.IsMeasured && p.Rows[p.draft.Planner].Deficit > p.Reach.PossibleDeficit
-	if incumbent != nil && incumbent.Incarnation != p.Self && !isCutOff && p.isLive(*incumbent) && incumbent.CanOwnShards() && p.GetState(incumbent.Incarnation).IsReachable() {
+	isWorking := incumbent != nil && p.isLive(*incumbent) && incumbent.CanOwnShards() && p.GetState(incumbent.Incarnation).IsReachable()
+	if isWorking && !isCutOff && incumbent.Incarnation != p.Self {
 		return incumbent.Incarnation
 	}
 	candidates := slices.DeleteFunc(listSuccessors(&p.draft.Map)[StandbyCount:], func(member clustermap.Member) bool {

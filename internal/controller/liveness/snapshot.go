@@ -25,6 +25,8 @@ const (
 	StateUnreachable
 	// StateCutOff means that probes fail repeatedly and no relay reaches the member, which still renews its lease.
 	StateCutOff
+	// StateStopped means that the member had clients, and has suddenly fallen silent for several observers and in its log. See silence.go.
+	StateStopped
 	// StateExpired means that the member's log has not grown for a lease duration.
 	StateExpired
 	// StateExited means that the member's address refuses connections, or another incarnation answers there.
@@ -33,7 +35,7 @@ const (
 	StateSealing
 )
 
-var stateNames = [...]string{"unprobed", "responsive", "late", "unanswered", "relayed", "unreachable", "cut-off", "expired", "exited", "sealing"}
+var stateNames = [...]string{"unprobed", "responsive", "late", "unanswered", "relayed", "unreachable", "cut-off", "stopped", "expired", "exited", "sealing"}
 
 func (s State) String() string { return stateNames[s] }
 

@@ -58,7 +58,7 @@ func FindReasonToCampaign(current *clustermap.Map, snapshot *Snapshot, node clus
 	if controller == nil || controller.Incarnation == snapshot.Self || controller.Node == node {
 		return "no controller is running"
 	}
-	if reason := findReasonToSeal(snapshot.GetState(controller.Incarnation)); reason != "" {
+	if reason := snapshot.findReasonToSeal(current, controller.Incarnation); reason != "" {
 		return reason
 	}
 	if snapshot.canChallenge(current) {

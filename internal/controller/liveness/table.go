@@ -28,14 +28,17 @@ type Table struct {
 	firstAnswerAt time.Duration
 	// tickAt is when the latest tick started, and resumedAt when the latest one started that a stall of this process had delayed.
 	tickAt, resumedAt time.Duration
+	// stepAt is when the latest step started. This process counts as punctual from punctualFrom.
+	stepAt, punctualFrom time.Duration
 }
 
 // Record is the evidence about one member.
 type Record struct {
 	// Member is from the map in which it was first watched.
-	Member clustermap.Member
-	lease  leaseEvidence
-	probes probeEvidence
+	Member  clustermap.Member
+	lease   leaseEvidence
+	probes  probeEvidence
+	silence silenceEvidence
 }
 
 // NewTable returns an empty Table.
@@ -50,6 +53,7 @@ func (t *Table) StartTick(now time.Duration, self clustermap.IncarnationID, curr
 	}
 	t.reach.observedTime += min(now-t.tickAt, 2*t.timing.GetTick())
 	t.self, t.controller, t.tickAt = self, current.Controller, now
+	t.recordStepStart(now)
 	t.stepIndex += stepsPerTick - t.stepIndex%stepsPerTick
 	maps.DeleteFunc(t.answeredMembers, func(member clustermap.IncarnationID, _ bool) bool { return current.FindMember(member) == nil })
 	previous, records := t.records, make([]*Record, len(watched))
@@ -67,7 +71,10 @@ func (t *Table) StartTick(now time.Duration, self clustermap.IncarnationID, curr
 }
 
 // StartStep begins a step between two ticks.
-func (t *Table) StartStep() { t.stepIndex++ }
+func (t *Table) StartStep(now time.Duration) {
+	t.recordStepStart(now)
+	t.stepIndex++
+}
 
 func (t *Table) isRecent(now, instant time.Duration) bool { return now-instant < 2*t.timing.GetTick() }
 
@@ -83,7 +90,8 @@ func (t *Table) IsCongested(now time.Duration) bool {
 	return own != nil && (own.lease.listDuration > limit || own.lease.isListing && now-own.lease.listStartedAt > limit)
 }
 
-// DescribeSelf sets the fields of reply that follow from the table. This process reaches the backend if it has recently listed its own log, or was stalled since.
+// DescribeSelf sets the fields of reply that follow from the table.
+// This process reaches the backend if it has recently listed its own log, or was stalled since.
 func (t *Table) DescribeSelf(now time.Duration, controller clustermap.IncarnationID, reply *controllerrpc.ProbeReply) {
 	own := t.records[t.self]
 	reply.ReachesBackend = own == nil || own.lease.isListed && (t.wasStalled(now) || t.isRecent(now, own.lease.listedAt))
@@ -96,7 +104,8 @@ func (t *Table) DescribeSelf(now time.Duration, controller clustermap.Incarnatio
 // GetRow returns the conclusion from record.
 func (t *Table) GetRow(record *Record) Row {
 	return Row{
-		State: t.getState(record), IsSuspected: record.lease.isSuspected, IsOnProbation: t.probationNames[record.Member.Name], LeaseAge: record.lease.age,
+		State: t.getState(record), IsSuspected: record.lease.isSuspected || record.silence.isActive(),
+		IsOnProbation: t.probationNames[record.Member.Name], LeaseAge: record.lease.age,
 		LeadingAt: record.probes.leadingAt, Utilization: record.probes.reply.Utilization, Deficit: record.probes.reply.Deficit,
 	}
 }
@@ -109,6 +118,8 @@ func (t *Table) getState(record *Record) State {
 		return StateExited
 	case record.lease.age >= t.getAgeOfTicks(ticksPerLease):
 		return StateExpired
+	case record.silence.phase == silenceConfirmed:
+		return StateStopped
 	case probes.failedCount >= unreachableProbeCount && probes.route == rpc.PeerRelayed:
 		return StateRelayed
 	case probes.failedCount >= unreachableProbeCount && record.isRunningUnheard():

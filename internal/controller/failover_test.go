@@ -1,0 +1,111 @@
+package controller_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/simulation/backendmodel"
+)
+
+// earlySealLimit bounds the longest write after a sudden stop. The evidence takes 0.75 to 0.88 s.
+const earlySealLimit = 1100 * time.Millisecond
+
+// runWithClients calls action once every member has had clients, and has been punctual, for a while. It returns the longest write.
+func (c *cluster) runWithClients(action func()) time.Duration {
+	return c.measureOutage(func() {
+		c.Sleep(c.options.LeaseDuration + c.DrawDuration(0, time.Second))
+		action()
+	})
+}
+
+func TestStoppedMemberIsReplacedBeforeItsLeaseExpires(t *testing.T) {
+	t.Parallel()
+	faults := map[string]func(*cluster, string){
+		"pause": func(c *cluster, victim string) { c.metadata[victim].Pause() },
+		"cut": func(c *cluster, victim string) {
+			c.cutLinks(victim, c.listAddresses("metadata", "storage", "gateway", backendmodel.Address)...)
+		},
+		"loss of its host": func(c *cluster, victim string) {
+			c.metadata[victim].LosePower()
+			c.storage["storage-0"].LosePower()
+		},
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			runForEachVictim(t, func(c *cluster, victim string) {
+				require.Less(c.t, c.runWithClients(func() {
+					injectFault(c, victim)
+					c.waitUntilBalanced(earlySealLimit, 2)
+				}), earlySealLimit)
+				require.Equal(c.t, 1, c.countSeals())
+				c.verifyWrittenObjects()
+			})
+		})
+	}
+}
+
+// In each case, a member with clients is silent for 1.5 s. That would suffice for an early seal.
+func TestOnlyASuddenSilenceOfOneMemberIsSealedEarly(t *testing.T) {
+	t.Parallel()
+	type pausable interface {
+		Pause()
+		Resume()
+	}
+	pause := func(c *cluster, duration time.Duration, processes ...pausable) {
+		for _, process := range processes {
+			process.Pause()
+			c.Schedule(duration, process.Resume)
+		}
+	}
+	const silence, delay = 1500 * time.Millisecond, 300 * time.Millisecond
+	faults := map[string]func(c *cluster, victim, controller pausable){
+		"the member has been late before": func(c *cluster, victim, _ pausable) {
+			pause(c, delay, victim)
+			c.Sleep(3 * time.Second)
+			pause(c, silence, victim)
+		},
+		"the observer has been late before": func(c *cluster, victim, controller pausable) {
+			pause(c, delay, controller)
+			c.Sleep(3 * time.Second)
+			pause(c, silence, victim)
+		},
+		"the observer is starved too": func(c *cluster, victim, controller pausable) {
+			pause(c, silence, victim)
+			c.Sleep(delay)
+			pause(c, delay, controller)
+		},
+		"the arbiters are starved too": func(c *cluster, victim, _ pausable) {
+			pause(c, silence, victim)
+			for _, name := range c.listAddresses("storage") {
+				pause(c, 4*delay, c.storage[name])
+			}
+		},
+		"two members are silent": func(c *cluster, _, _ pausable) {
+			for _, name := range c.listAddresses("metadata") {
+				if !c.metadata[name].IsLeading() {
+					pause(c, silence, c.metadata[name])
+				}
+			}
+		},
+		"the backend is slow": func(c *cluster, victim, _ pausable) {
+			c.backend.SetCallObserver(func(call backendmodel.Call) { call.Process.Sleep(150 * time.Millisecond) })
+			pause(c, silence, victim)
+		},
+		"its log still grows": func(c *cluster, _, _ pausable) {
+			c.Schedule(silence, c.cutLinks(c.findMember(false), c.listAddresses("metadata", "storage", "gateway")...))
+		},
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, getDefaultShape(), func(c *cluster) {
+				c.runWithClients(func() {
+					injectFault(c, c.metadata[c.findMember(false)], c.metadata[c.findMember(true)])
+					c.Sleep(2 * silence)
+				})
+				require.Zero(t, c.countSeals())
+			})
+		})
+	}
+}

@@ -1,0 +1,51 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/controller/liveness"
+)
+
+// maxSilenceArbiterCount exceeds liveness.SilenceVoteCount, since arbiters may have failed with the member.
+const maxSilenceArbiterCount = 5
+
+// confirmSilence has arbiters call a member whose probe is overdue. It needs d.mutex.
+func (d *detector) confirmSilence(current *clustermap.Map, record *liveness.Record) {
+	startedAt, suspect := d.runtime.Now(), record.Member.Node
+	if !d.table.StartConfirmation(startedAt, record) {
+		return
+	}
+	d.notifyChange()
+	d.startList(record)
+	selected := d.selectArbiters(current)
+	arbiters := slices.DeleteFunc(slices.Concat(selected.Storage, selected.Members), func(node clustermap.Node) bool {
+		return node == suspect || node == d.node || !d.isResponsive(node.GetPeer())
+	})
+	request := &controllerrpc.NodeProbe{Node: suspect, Timeout: d.timing.GetSilenceTimeout()}
+	for _, arbiter := range arbiters[:min(len(arbiters), maxSilenceArbiterCount)] {
+		controllerrpc.ProbeNode.Send(d.endpoint, arbiter.GetPeer(), d.timing.GetCallTimeout(), request, func(reply *controllerrpc.NodeProbeReply, err error) {
+			d.updateRecord(record, func(now time.Duration) {
+				if d.table.RecordSilenceVote(now, record, startedAt, reply, err) {
+					d.startList(record)
+				}
+			})
+		})
+	}
+}
+
+// requestMeter finds out whether an owner has clients. It is not safe for concurrent use.
+type requestMeter struct {
+	requestCount uint64
+	// servingUntil is timeout after the latest sample that exceeded the one before it.
+	servingUntil time.Duration
+}
+
+func (m *requestMeter) recordSample(now, timeout time.Duration, requestCount uint64) {
+	if requestCount > m.requestCount {
+		m.servingUntil = now + timeout
+	}
+	m.requestCount = requestCount
+}
