@@ -26,8 +26,8 @@ type Owner interface {
 	SetReportListener(listener func())
 	// VisitShardLoads passes visit the number of requests of each shard at its epoch. It does not block.
 	VisitShardLoads(visit func(shard clustermap.ShardID, epoch clustermap.Version, requestCount uint64))
-	// PrefetchLog starts reading the log of another incarnation, whose shards may soon be assigned to successors. It does not block.
-	PrefetchLog(incarnation clustermap.IncarnationID, successors []clustermap.IncarnationID)
+	// PrefetchLog starts reading the log of another incarnation, whose shards may soon be assigned to successors, and the filters of shards. It does not block.
+	PrefetchLog(incarnation clustermap.IncarnationID, successors []clustermap.IncarnationID, shards []clustermap.ShardID)
 }
 
 // Dependencies holds what a Controller uses.
@@ -110,7 +110,7 @@ func serveOwner(endpoint rpc.Endpoint, owner Owner) {
 		respond(&loads, nil)
 	})
 	controllerrpc.PrepareTakeover.HandleInline(endpoint, func(suspicion *controllerrpc.Suspicion, respond func(*rpc.Empty, error)) {
-		owner.PrefetchLog(suspicion.Member, suspicion.Successors)
+		owner.PrefetchLog(suspicion.Member, suspicion.Successors, suspicion.Shards)
 		respond(&rpc.Empty{}, nil)
 	})
 }

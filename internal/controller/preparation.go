@@ -2,6 +2,7 @@ package controller
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -13,7 +14,7 @@ import (
 // takeoverPreparationInterval limits how often successors read the log of one suspected member.
 const takeoverPreparationInterval = 5 * time.Second
 
-// takeoverPreparer has successors read a member's log while its lease runs out, or while it is being sealed. Only the election goroutine uses it.
+// takeoverPreparer has successors read a member's log and filters while its lease runs out, or while it is being sealed. Only the election goroutine uses it.
 type takeoverPreparer struct {
 	endpoint rpc.Endpoint
 	// preparedAt has the time of each recent preparation.
@@ -33,8 +34,13 @@ func (p *takeoverPreparer) prepareTakeover(current *clustermap.Map, snapshot *li
 		return
 	}
 	p.preparedAt[member] = now
-	suspicion := &controllerrpc.Suspicion{Member: member, Successors: liveness.PredictSuccessors(current, snapshot, member)}
-	for _, successor := range suspicion.Successors {
+	shards := liveness.PredictSuccessors(current, snapshot, member)
+	successors := slices.Sorted(maps.Keys(shards))
+	for _, successor := range successors {
+		suspicion := &controllerrpc.Suspicion{Member: member, Successors: successors}
+		if !snapshot.GetState(member).IsFailed() { // Otherwise the reads of filters would only delay the seal.
+			suspicion.Shards = shards[successor]
+		}
 		peer := current.FindMember(successor).GetPeer()
 		controllerrpc.PrepareTakeover.Send(p.endpoint, peer, snapshot.Timing.GetCallTimeout(), suspicion, func(*rpc.Empty, error) {})
 	}

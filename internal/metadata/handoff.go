@@ -19,10 +19,25 @@ const (
 	slowFlushDuration = time.Second
 )
 
-// PrefetchLog starts reading the log of another incarnation, whose shards may soon be assigned to successors. It does not block.
-func (s *Server) PrefetchLog(incarnation clustermap.IncarnationID, successors []clustermap.IncarnationID) {
-	if active := s.owner.Load(); active != nil {
-		s.logReader.StartPrefetch(incarnation, commitlog.ListSuccessors(s.Watcher.GetMap(), successors, active.incarnation))
+// PrefetchLog starts reading the log of another incarnation, whose shards may soon be assigned to successors, and the filters of shards. It does not block.
+func (s *Server) PrefetchLog(incarnation clustermap.IncarnationID, successors []clustermap.IncarnationID, shards []clustermap.ShardID) {
+	active := s.owner.Load()
+	if active == nil {
+		return
+	}
+	s.logReader.StartPrefetch(incarnation, commitlog.ListSuccessors(s.Watcher.GetMap(), successors, active.incarnation))
+	if len(shards) > 0 {
+		s.Endpoint.Runtime.Go(func() { active.prefetchFilters(incarnation, shards) })
+	}
+}
+
+// prefetchFilters ignores errors, since an opened shard loads whatever it lacks.
+func (o *owner) prefetchFilters(incarnation clustermap.IncarnationID, shards []clustermap.ShardID) {
+	checkpoints, _ := commitlog.ReadLatestCheckpoints(o.Backend, incarnation)
+	for _, checkpoint := range checkpoints {
+		if slices.Contains(shards, checkpoint.Shard) && o.Watcher.GetMap().Shards[checkpoint.Shard].Owner == incarnation {
+			_ = o.indexStore.Prefetch(checkpoint.Shard, checkpoint.Manifest)
+		}
 	}
 }
 

@@ -120,6 +120,8 @@ type ShardLoad struct {
 type Suspicion struct {
 	Member     clustermap.IncarnationID
 	Successors []clustermap.IncarnationID
+	// Shards lists those that the recipient would get, if there is time to load their filters.
+	Shards []clustermap.ShardID
 }
 
 // ChangeKind selects what a Change does. Request IDs and fingerprints in stored outcomes depend on its values.

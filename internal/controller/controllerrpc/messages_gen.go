@@ -3669,15 +3669,21 @@ func (z *StorageStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Suspicion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Member"
-	o = append(o, 0x82, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
+	o = append(o, 0x83, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
 	o = msgp.AppendUint64(o, uint64(z.Member))
 	// string "Successors"
 	o = append(o, 0xaa, 0x53, 0x75, 0x63, 0x63, 0x65, 0x73, 0x73, 0x6f, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Successors)))
 	for za0001 := range z.Successors {
 		o = msgp.AppendUint64(o, uint64(z.Successors[za0001]))
+	}
+	// string "Shards"
+	o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+	for za0002 := range z.Shards {
+		o = msgp.AppendUint16(o, uint16(z.Shards[za0002]))
 	}
 	return
 }
@@ -3737,6 +3743,33 @@ func (z *Suspicion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Successors[za0001] = clustermap.IncarnationID(zb0004)
 				}
 			}
+		case "Shards":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards")
+				return
+			}
+			if zb0005 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Shards) >= int(zb0005) {
+				z.Shards = (z.Shards)[:zb0005]
+			} else {
+				z.Shards = make([]clustermap.ShardID, zb0005)
+			}
+			for za0002 := range z.Shards {
+				{
+					var zb0006 uint16
+					zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shards", za0002)
+						return
+					}
+					z.Shards[za0002] = clustermap.ShardID(zb0006)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3751,7 +3784,7 @@ func (z *Suspicion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Suspicion) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize + (len(z.Successors) * (msgp.Uint64Size))
+	s = 1 + 7 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize + (len(z.Successors) * (msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (msgp.Uint16Size))
 	return
 }
 

@@ -2,6 +2,7 @@ package liveness_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -185,7 +186,10 @@ func (s *scenario) runCommand(data *datadriven.TestData) string {
 	case "successors":
 		var name string
 		data.ScanArgs(s.t, "member", &name)
-		lines = append(lines, s.formatMembers(liveness.PredictSuccessors(s.current, s.snapshot, s.findMember(name))...))
+		successors := liveness.PredictSuccessors(s.current, s.snapshot, s.findMember(name))
+		for _, successor := range slices.Sorted(maps.Keys(successors)) {
+			lines = append(lines, fmt.Sprint(s.formatMembers(successor), " ", successors[successor]))
+		}
 	case "ranks":
 		for _, member := range s.current.Members {
 			if member.Incarnation != s.current.Controller {

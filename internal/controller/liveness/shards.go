@@ -49,14 +49,15 @@ func (p *planner) planShards() {
 	})})
 }
 
-// PredictSuccessors returns the members that would receive the shards of suspect, so that they can read its log before its seal ends.
-func PredictSuccessors(current *clustermap.Map, snapshot *Snapshot, suspect clustermap.IncarnationID) (successors []clustermap.IncarnationID) {
+// PredictSuccessors returns the shards of suspect by the member that would receive them, which can prepare that before the seal ends.
+func PredictSuccessors(current *clustermap.Map, snapshot *Snapshot, suspect clustermap.IncarnationID) map[clustermap.IncarnationID][]clustermap.ShardID {
+	successors := map[clustermap.IncarnationID][]clustermap.ShardID{}
 	p := &planner{Snapshot: snapshot, draft: clustermap.NewDraft(current)}
 	p.draft.SealMember(suspect, 0, nil)
 	p.draft.AssignShards(slices.DeleteFunc(p.listTargets(), func(member clustermap.IncarnationID) bool { return snapshot.Rows[member].IsSuspected }))
 	for id, shard := range p.draft.Shards {
-		if shard.Owner != 0 && current.Shards[id].Owner == suspect && !slices.Contains(successors, shard.Owner) {
-			successors = append(successors, shard.Owner)
+		if shard.Owner != 0 && current.Shards[id].Owner == suspect {
+			successors[shard.Owner] = append(successors[shard.Owner], clustermap.ShardID(id))
 		}
 	}
 	return successors

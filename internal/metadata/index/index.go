@@ -89,6 +89,7 @@ func (s *Store) Open(shard clustermap.ShardID, epoch clustermap.Version, manifes
 			x.inventory.valueCounts[description.Name] = description.getValueCount()
 		}
 	}
+	s.adoptPrefetched(shard, x.state.runs)
 	x.state.filters = collectFilters(x.state.runs)
 	x.inventory.manifests = []manifestReference{newManifestReference(manifest, x.state.runs)}
 	return x, nil
