@@ -4,11 +4,11 @@
 //
 // # Jobs
 //
-// A Controller lives as long as its process. Its detector observes leases and probes members, and its candidacy
-// decides when to campaign (R12). Storage servers arbitrate between the detector and a member that it cannot reach.
+// A Controller lives as long as its process. Its detector fills a liveness.Table from lists, probes and
+// arbiters, and its candidacy decides when to campaign (R12). Package liveness holds the rules of both.
 // Winning an election creates a term, which commits maps and has one part for each job:
 //
-//   - ownershipManager admits and seals members, and assigns and moves shards (R8 to R11). It applies slowMemberPolicy
+//   - ownershipManager admits and seals members, and executes liveness.Plan (R8 to R11). It applies slowMemberPolicy
 //     to the pings that gatewayTable takes from the planner's summaries, and the utilizations that probes return.
 //   - weightManager gives hot shards a weight, which the placement in package clustermap balances.
 //   - changeExecutor applies changes of buckets, access keys and drains exactly once (R15, R19).
@@ -35,7 +35,7 @@
 //
 // Each process runs three:
 //
-//   - detector.runObservations starts one list of the log and one probe for each watched member on every tick.
+//   - detector.runObservations starts one list of each watched member's log on every tick, and the probes that are due.
 //     Each list has a goroutine of its own, so a stalled one delays no other member's observation.
 //   - candidacy.runElections owns the candidacy. After it wins, it is the commit goroutine until the term ends, and
 //     owns the mapstore.Writer and every field that is marked as the commit goroutine's.
