@@ -57,6 +57,8 @@ type Controller struct {
 	detector     *detector
 	preparer     *takeoverPreparer
 	counters     counters
+	// predecessors carries ownershipManager.predecessors to a term that directly follows. Only the election goroutine uses it.
+	predecessors []clustermap.Member
 	// term is nil while this process does not lead.
 	term atomic.Pointer[term]
 	// planning is nil while this process is not the planner.
@@ -124,7 +126,7 @@ func (c *Controller) runCampaign(ctx context.Context, known *clustermap.Map, rea
 		return campaignResult{}
 	}
 	elected := newTerm(c.dependencies, &c.options, c.detector, &c.counters, writer, self)
-	elected.ownership.preparer = c.preparer
+	elected.ownership.preparer, elected.ownership.predecessors = c.preparer, c.listPredecessors(known, self)
 	result := campaignResult{endReason: elected.commitFirstMap(known)}
 	result.electionDuration = c.runtime.Now() - startedAt
 	if result.endReason != nil {
@@ -138,8 +140,20 @@ func (c *Controller) runCampaign(ctx context.Context, known *clustermap.Map, rea
 	c.wakeReporter.Notify()
 	result.endReason = elected.runUntilEnd(ctx)
 	c.term.Store(nil)
+	c.predecessors = elected.ownership.predecessors
 	logger.Info("no longer the controller", "reason", result.endReason)
 	return result
+}
+
+// listPredecessors returns the members from before the first campaign of self, unless self has joined under another controller.
+// They are those of known, since the adopted map may already list a rival that has started with this process.
+func (c *Controller) listPredecessors(known *clustermap.Map, self clustermap.IncarnationID) []clustermap.Member {
+	if known != nil && known.FindMember(self) == nil {
+		c.predecessors = known.Members
+	} else if known == nil || known.Controller != self {
+		c.predecessors = nil
+	}
+	return c.predecessors
 }
 
 // findTermMap returns the last map that this process has committed, or nil unless it leads.

@@ -112,10 +112,6 @@ func (t *term) commitFirstMap(known *clustermap.Map) error {
 	if known == nil || known.FindMember(t.self) == nil {
 		t.ownership.assignAt = t.ownership.startedAt + t.options.StartupDelay
 	}
-	// The adopted map may already list a rival that has started with this process.
-	if known != nil && known.FindMember(t.self) == nil {
-		t.ownership.predecessors = known.Members
-	}
 	draft.Controller, draft.ControllerDeficit = t.self, t.detector.takeSnapshot().Reach.ProvenDeficit
 	return t.commitDraft(draft)
 }

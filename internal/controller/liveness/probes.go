@@ -13,10 +13,10 @@ const (
 	unreachableProbeCount = 2
 	// probeBudget limits the probes of healthy members in one step. The controller's own lease and commits share its network with them.
 	probeBudget = 16
-	// A list adds renewalScore to unheardScore if it shows a renewal, and otherwise subtracts 1. So one renewal
-	// after a member's death does not reach minUnheardScore, and one in every second list sustains it.
+	// A list adds renewalScore to unheardScore if it shows a renewal, and otherwise subtracts 1. So two renewals that lists
+	// show after a member's death do not reach minUnheardScore, and one in every second list sustains it.
 	renewalScore    = 2
-	minUnheardScore = 2 * renewalScore
+	minUnheardScore = 2*renewalScore + 1
 	maxUnheardScore = 2 * minUnheardScore
 )
 
