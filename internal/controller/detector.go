@@ -86,7 +86,8 @@ func (d *detector) isCongested() bool {
 func (d *detector) buildProbeReply(isLeading bool) *controllerrpc.ProbeReply {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	reply := &controllerrpc.ProbeReply{Incarnation: d.getSelf(), Leading: isLeading, Utilization: d.utilization, IsServing: d.runtime.Now() < d.requests.servingUntil}
+	reply := &controllerrpc.ProbeReply{Incarnation: d.getSelf(), Leading: isLeading, Utilization: d.utilization}
+	reply.IsServing = d.runtime.Now() < d.requests.servingUntil
 	d.table.DescribeSelf(d.runtime.Now(), cmp.Or(d.watcher.GetMap(), &clustermap.Map{}).Controller, reply)
 	return reply
 }
