@@ -49,6 +49,14 @@ Most figures use [paired gateways](small-requests.md#paired-gateways) with 512 c
 - **Prefetching had gained 2% before and was dropped.** It gains little more now, but needs no knowledge of Go's stacks, and a batch can load one level of all its requests at a time.
 - **The benchmark machine has no AVX-512,** so its MD5 had been serial all along. See [body hashing](body-hashing.md).
 
+## What gained nothing
+
+At 16,000 writes/s and with 512 clients, one paired run each, on tmpfs and a busy machine. The mean latency moved by 1 to 10%, which the noise covers, and the CPU time by at most 4%.
+
+- Writing to an owner without waiting for the reply to the previous write.
+- Overlapping efficient appends after 1.5 ms instead of 4.
+- Reading new requests for 0.5 ms of a turn instead of 2.
+
 ## Not done
 
 - **Reading a body straight into its append.** Records have a trailer after each 4,088 bytes, so the hashes would need a copy or a gather. Removing only the first copy moves its cache misses into the kernel's copy.

@@ -57,14 +57,16 @@ The AMD machines of the benchmarks have no AVX-512, so that kernel never ran the
 The body's SHA-256 was then the largest function, at 12% of a gateway. It now waits for its batch too, so a body is stored before it is verified. The storage client makes that check itself before it gives out a pointer,
 so no caller can omit it. A wrong body leaves garbage in its extent, as a failed condition does. With AVX-512 the kernel has eight lanes, and otherwise two interleaved streams of the SHA instructions.
 
-| µs for each lognormal body, in batches of 4, 16 and 64 (`BenchmarkQueue`, one run) | Ice Lake |
-|---|---|
-| MD5, standard library | 12.0, 11.1, 12.3 |
-| MD5, AVX2 | 8.3, 5.0, 2.9 |
-| MD5, AVX-512 | 7.6, 3.6, 2.4 |
-| SHA-256, standard library | 9.0, 8.2, 7.9 |
-| SHA-256, two streams | 7.9, 8.3, 7.5 |
-| SHA-256, AVX-512 | 6.6, 7.4, 5.4 |
+| µs for each lognormal body, in batches of 4, 16 and 64 (`BenchmarkQueue`) | Ice Lake, one run | EPYC, the middle of three runs |
+|---|---|---|
+| MD5, standard library | 12.0, 11.1, 12.3 | 12.1, 12.0, 12.1 |
+| MD5, AVX2 | 8.3, 5.0, 2.9 | 8.9, 5.1, 3.3 |
+| MD5, AVX-512 | 7.6, 3.6, 2.4 | |
+| SHA-256, standard library | 9.0, 8.2, 7.9 | 5.5, 5.7, 5.5 |
+| SHA-256, two streams | 7.9, 8.3, 7.5 | 3.7, 3.2, 2.9 |
+| SHA-256, AVX-512 | 6.6, 7.4, 5.4 | |
+
+On Ice Lake the SHA-256 kernel saves a gateway 2 to 3%. On EPYC, three alternating runs of a cluster could not resolve its gain: 58 to 68 µs for a write against 48 to 70.
 
 ## The signature's HMAC
 

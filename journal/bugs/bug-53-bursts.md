@@ -33,7 +33,7 @@ and the 2,000 writers with a backend of 3 or 4 Mbit/s, or with gateways at 8% an
 In earlier runs it stayed alive, and recovered in 4 to 5 s. `TestProcessThatIsOfferedMoreThanItCanRefuseAnswersInTime` requires the recovery, and is expected to fail on the delay.
 
 No complete fix exists. A 503 on a connection that stays open needs a read and a write, which cost a third of a request, mostly in the kernel. So at three times the capacity, the refusals alone need the whole CPU.
-Giving them more time takes it from the goodput, and [giving them less](../flow-control.md#open-the-matrixs-misses) was tried and reverted.
+[Batches](../batched-requests.md#not-done) make requests cheaper, and not refusals. Giving them more time takes it from the goodput, and [giving them less](../flow-control.md#open-the-matrixs-misses) was tried and reverted.
 
 **A burst just above the documented wait is treated as an overload.** The 2,000 writers on a backend of 2 Mbit/s would wait for 2 s, and 683 of 4,000 PUTs were refused, the first after 0.7 s. Two changes were tried, and neither was kept:
 
