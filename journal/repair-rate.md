@@ -13,6 +13,17 @@ Other copies have their own two slots, and a target gives them no bytes while it
 | 2 MiB, about 55 on the server | 0.78, 0.71 | 0.96, 0.92 | 23 and 22 ms, 5 and 5 ms |
 | 4 MiB, in a store that was nearly full | 0.67 | 0.93 | Not comparable: writes got 507 |
 
+One run each of the new build, with 45 to 78 volumes on the failed server, and all processes on eight cores:
+
+| Servers | `repair_rate` | Reached | Clients' p99 in the repair, and before the fault |
+|---|---|---|---|
+| 6 | 4 MiB/s | 18.1 of 20 MiB/s | 4 and 4 ms |
+| 24 | 1 MiB/s | 20.3 of 23 MiB/s; 14.1 with only 32 volumes | 9 and 7 ms |
+| 12 | 16 MiB/s | 163 of 176 MiB/s | 6 and 8 ms |
+| 12 | 64 MiB/s | 585 and 549 of 704 MiB/s | 7 and 4 ms, 14 and 6 ms |
+
+The last row misses the aim of 1.5 times the normal p99. Its repairs lasted under 0.5 s, and the copies of eleven servers shared the clients' eight cores. Separate machines were not measured.
+
 Simulated, from the end of `repair_delay` to the last published move, 6 and 12 servers reach 0.93 and 0.95, and 0.76 during a conversion.
 The first figure, 13 MiB/s, was not reproduced: its sizes were not recorded, and with few volumes their number limits the rate. The parts of the change were not measured separately.
 

@@ -37,7 +37,9 @@ func (s *Status) checkThirdCopy(byteCount int64) error {
 		return fmt.Errorf("%w: %s", errUnknownSpace, s.FormatProblems())
 	}
 	// A server that is configured and has never joined has no Storage, and adds no space.
-	unreported := s.listNodeNames(func(node *NodeStatus) bool { return node.Storage != nil && !node.hasFailed() && node.mayHoldUnreportedVolumes() })
+	unreported := s.listNodeNames(func(node *NodeStatus) bool {
+		return node.Storage != nil && !node.hasFailed() && node.mayHoldUnreportedVolumes()
+	})
 	if len(unreported) > 0 {
 		return fmt.Errorf("%w: the planner has no report of %s; see 'tenure status'", errUnknownSpace, formatNames(unreported))
 	}
