@@ -126,12 +126,17 @@ func newDocumentError(format string, arguments ...any) error {
 
 // readDocument returns the verified XML body.
 func readDocument(r *request, hasChecksum bool) ([]byte, error) {
+	return readLimitedBody(r, hasChecksum, maxDocumentBytes, errDocumentTooLarge)
+}
+
+// readLimitedBody returns the verified body, or tooLarge once that is known to exceed maxBytes.
+func readLimitedBody(r *request, hasChecksum bool, maxBytes int, tooLarge error) ([]byte, error) {
 	body, err := openPayload(r, hasChecksum)
 	if err != nil {
 		return nil, err
 	}
-	if body.size > maxDocumentBytes {
-		return nil, errDocumentTooLarge
+	if body.size > int64(maxBytes) {
+		return nil, tooLarge
 	}
 	if err := r.api.Memory.Grow(firstBufferBytes); err != nil {
 		return nil, err
@@ -146,8 +151,8 @@ func readDocument(r *request, hasChecksum bool) ([]byte, error) {
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
 		}
-		if text.Len() > maxDocumentBytes {
-			return nil, errDocumentTooLarge
+		if text.Len() > maxBytes {
+			return nil, tooLarge
 		}
 		if err := r.api.Memory.Grow(count * documentExpansionFactor); err != nil {
 			return nil, err

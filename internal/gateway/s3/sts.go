@@ -19,14 +19,9 @@ var errSTSTooLarge = newError(400, "ValidationError", "The body exceeds %d bytes
 func (o *operation) isSTS() bool { return o.scope == scopeService && o.name == stsOperationName }
 
 func serveSTS(r *request) error {
-	if r.contentLength > sts.MaxRequestBytes {
-		return errSTSTooLarge
-	}
-	body, err := readDocument(r, false)
+	body, err := readLimitedBody(r, false, sts.MaxRequestBytes, errSTSTooLarge)
 	if err != nil {
 		return err
-	} else if len(body) > sts.MaxRequestBytes {
-		return errSTSTooLarge
 	}
 	_, query, _ := bytes.Cut(r.target, []byte("?"))
 	document, err := r.server.sts.Serve(&sts.Request{

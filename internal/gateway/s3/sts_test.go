@@ -1,0 +1,27 @@
+package s3
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/gateway/sts"
+)
+
+// The sender needs no credentials, so the refusal must not wait for the end of a body that declares no length.
+func TestChunkedSTSRequestIsRefusedAtItsLimit(t *testing.T) {
+	const head = "POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n"
+	f := startFixture(t)
+	encodeChunk := func(size int) string {
+		const prefix = "Action=GetCallerIdentity&Padding="
+		return fmt.Sprintf("%x\r\n%s\r\n", size, prefix+strings.Repeat("a", size-len(prefix)))
+	}
+	complete := f.openConnection().sendText(head + encodeChunk(sts.MaxRequestBytes) + "0\r\n\r\n")
+	require.Contains(t, complete.readReply().body, "<Code>MissingAuthenticationToken</Code>")
+	unfinished := f.openConnection().sendText(head + encodeChunk(2*sts.MaxRequestBytes))
+	require.NoError(t, unfinished.SetReadDeadline(time.Now().Add(30*time.Second)))
+	require.Contains(t, unfinished.readReply().body, "<Code>ValidationError</Code><Message>The body exceeds 65536 bytes.")
+}
