@@ -17,8 +17,8 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/cluster/mapstore"
-	"tenure/internal/cluster/quorum"
 	"tenure/internal/controller"
 	"tenure/internal/controller/client"
 	"tenure/internal/controller/controllerrpc"
@@ -226,8 +226,8 @@ func (c *cluster) waitUntilBalanced(timeout time.Duration, ownerCount int) {
 	c.t.Helper()
 	c.waitForMap(timeout, "shards are not balanced", func(current *clustermap.Map) bool {
 		counts := slices.Collect(maps.Values(current.CountShards()))
-		dedicated := quorum.CountVotes(current.Members, func(member clustermap.Member) bool { return member.Dedicated })
-		return len(counts)+dedicated.Count == ownerCount && slices.Max(counts)-slices.Min(counts) <= 1 && !slices.ContainsFunc(current.Shards, func(shard clustermap.Shard) bool {
+		dedicatedCount := clustermaptest.CountDedicated(current)
+		return len(counts)+dedicatedCount == ownerCount && slices.Max(counts)-slices.Min(counts) <= 1 && !slices.ContainsFunc(current.Shards, func(shard clustermap.Shard) bool {
 			return shard.Releasing || shard.Source.Kind != clustermap.SourceOpened
 		})
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
 )
@@ -70,7 +71,7 @@ func (c *cluster) checkOwnership() error {
 		return fmt.Errorf("map %d has members %+v, sealed logs %v and %d storage servers", current.Version, current.Members, current.SealedLogs, storageCount)
 	}
 	shardCounts := current.CountShards()
-	ownerCount := len(slices.DeleteFunc(slices.Clone(current.Members), func(member clustermap.Member) bool { return member.Dedicated }))
+	ownerCount := len(current.Members) - clustermaptest.CountDedicated(current)
 	for _, n := range servers {
 		if n.metadata == nil || !n.isRunning() {
 			return fmt.Errorf("%s is not running", n.name)
@@ -78,7 +79,7 @@ func (c *cluster) checkOwnership() error {
 		report := n.metadata.Server.GetReport()
 		member, count, share := current.FindMember(report.Incarnation), shardCounts[report.Incarnation], len(current.Shards)/ownerCount
 		minCount, maxCount := share, share+1
-		if member != nil && member.Dedicated {
+		if member != nil && member.Dedicated && ownerCount < len(current.Members) {
 			minCount, maxCount = 0, 0
 		}
 		if member == nil || !member.IsEligible() || count < minCount || count > maxCount || len(report.Opened) != count {

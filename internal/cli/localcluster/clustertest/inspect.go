@@ -8,6 +8,7 @@ import (
 
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/node"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
@@ -80,12 +81,7 @@ func (c *Cluster) WaitForBalance() *clustermap.Map {
 				runningCount++
 			}
 		}
-		ownerCount := runningCount
-		for _, member := range current.Members {
-			if member.Dedicated {
-				ownerCount--
-			}
-		}
+		ownerCount := runningCount - clustermaptest.CountDedicated(current)
 		for name, count := range shardCounts {
 			if !c.FindProcess(name).IsRunning() || count > (len(current.Shards)+ownerCount-1)/max(ownerCount, 1) {
 				return false
