@@ -154,8 +154,9 @@ func (p *planner) planIsolation() {
 		if !member.Isolated && !p.isPartitioned(member.Incarnation) {
 			reports.Count = max(0, reports.Count-sharedCount)
 		}
-		// Only a gateway with calls to the member reports it, so one report suffices if the controller's probes fail too.
-		if isIsolated := reports.IsMajority() || reports.Count > 0 && !p.GetState(member.Incarnation).IsReachable(); isIsolated && !member.Isolated {
+		// Only a gateway with calls to the member reports it, so one report suffices if the controller has no route either.
+		// With a relay, the two may just share a host with one cut link, and a takeover would cost more than the relay does.
+		if isIsolated := reports.IsMajority() || reports.Count > 0 && p.GetState(member.Incarnation) > StateRelayed; isIsolated && !member.Isolated {
 			p.addTransition(Transition{Kind: Isolate, Member: member.Incarnation})
 		} else if !isIsolated && member.Isolated {
 			p.addTransition(Transition{Kind: Reconnect, Member: member.Incarnation})

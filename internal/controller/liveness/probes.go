@@ -41,6 +41,8 @@ type probeEvidence struct {
 	lastError   error
 	// route is the transport's state of the member's address when the latest probe started.
 	route rpc.PeerState
+	// relayedUntil is a lease duration after route was last rpc.PeerRelayed. An overloaded relay is given up and found again.
+	relayedUntil time.Duration
 	// unheardScore measures the renewals since the last answer.
 	unheardScore int
 	// reply is the latest answer.
@@ -61,7 +63,10 @@ func (r *Record) isRunningUnheard() bool {
 // StartProbe reports whether the caller must probe record's member, and then call RecordProbe. route is the transport's state of its address.
 func (t *Table) StartProbe(now time.Duration, record *Record, route rpc.PeerState) bool {
 	probes := &record.probes
-	if probes.route = route; probes.isPending || !t.isProbeDue(record) {
+	if probes.route = route; route == rpc.PeerRelayed {
+		probes.relayedUntil = now + t.timing.Lease
+	}
+	if probes.isPending || !t.isProbeDue(record) {
 		return false
 	}
 	probes.isPending, probes.startedAt = true, now

@@ -19,7 +19,7 @@ const (
 	StateLate
 	// StateUnanswered means that no probe was answered yet, and the address is known not to answer.
 	StateUnanswered
-	// StateRelayed means that probes fail repeatedly, and a relay reaches the member.
+	// StateRelayed means that probes fail repeatedly, and a relay has reached the member within the last lease duration.
 	StateRelayed
 	// StateUnreachable means that probes fail repeatedly. The member may have stopped.
 	StateUnreachable

@@ -6,7 +6,6 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
-	"tenure/internal/platform/rpc"
 )
 
 // Table is one process's evidence about the members that it watches, and about its own links. It is not safe for concurrent use.
@@ -120,7 +119,7 @@ func (t *Table) getState(record *Record) State {
 		return StateExpired
 	case record.silence.phase == silenceConfirmed:
 		return StateStopped
-	case probes.failedCount >= unreachableProbeCount && probes.route == rpc.PeerRelayed:
+	case probes.failedCount >= unreachableProbeCount && t.stepAt < probes.relayedUntil:
 		return StateRelayed
 	case probes.failedCount >= unreachableProbeCount && record.isRunningUnheard():
 		return StateCutOff
