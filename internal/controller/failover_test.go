@@ -9,7 +9,7 @@ import (
 	"tenure/internal/simulation/backendmodel"
 )
 
-// earlySealLimit bounds the longest write after a sudden stop. The evidence takes 0.75 to 0.88 s.
+// earlySealLimit bounds the longest write after a sudden stop. The evidence takes 0.63 to 0.75 s.
 const earlySealLimit = 1200 * time.Millisecond
 
 // runWithClients calls action once every member has had clients, and has been punctual, for a while. It returns the longest write.

@@ -149,7 +149,7 @@ func runRelease(t *testing.T, witnessDelay, maxLatency, maxMeanLatency time.Dura
 }
 
 func TestTakeoverAfterAPauseDoesNotWaitForTheLog(t *testing.T) {
-	runTakeoverOfALongLog(t, (*cluster).pauseNode, 700*time.Millisecond, 1200*time.Millisecond)
+	runTakeoverOfALongLog(t, (*cluster).pauseNode, 600*time.Millisecond, 1200*time.Millisecond)
 }
 
 func TestTakeoverAfterACrashReadsTheLogOnce(t *testing.T) {

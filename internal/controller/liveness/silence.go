@@ -45,7 +45,7 @@ type silenceEvidence struct {
 func (e silenceEvidence) isActive() bool { return e.phase != silenceNone && e.phase != silenceRefuted }
 
 // GetSilenceTimeout returns for how long an arbiter waits for a silent member.
-func (t Timing) GetSilenceTimeout() time.Duration { return 5 * t.GetStep() }
+func (t Timing) GetSilenceTimeout() time.Duration { return 4 * t.GetStep() }
 
 func (t *Table) getPenaltyEnd(now time.Duration) time.Duration {
 	return now + punctualLeaseCount*t.timing.Lease
