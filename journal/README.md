@@ -85,6 +85,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Placing a machine's nodes on its cores](core-placement.md)
 - [Pacing: batches at low and high load](pacing.md)
 - [The tail of create latency](tail-latency.md)
+- [What delays requests in a full cache](refresh-bursts.md)
 - [The transport between nodes](transport.md)
 - [The cost of TLS between nodes](node-tls.md)
 - [Hashing several bodies at once](body-hashing.md)

@@ -14,6 +14,7 @@ const maxHandLagSlots = 2
 //
 // Retention.RefreshBefore advances by whole slots, each up to a 64th of the cache's age: 22 minutes of writes if that is a day. Their
 // refreshes would all be due at once, and delay the clients until the last had ended. So a hand crosses a slot in refreshSpreadPercent of its width.
+// See journal/refresh-bursts.md.
 type refreshHands struct {
 	times     cacheTimes
 	steppedAt time.Duration
