@@ -88,8 +88,8 @@ func listOwnershipMutants() []mutant {
 		newMutant(12, "a proposal commits without a list of ballots", "cluster/mapstore/writer.go", "if highest != w.ballot {", "if highest != w.ballot && false {"),
 		newMutant(12, "a candidate adopts the published map instead of the highest proposal", "cluster/mapstore/writer.go",
 			"	if proposal != \"\" {\n", "	if w.current.Version > 0 {\n		return nil\n	}\n	if proposal != \"\" {\n"),
-		newMutant(13, "a process goes back to a lower map version", "cluster/mapstore/store.go",
-			"	if known == nil {\n", "	if true {\n"),
+		newMutant(13, "a process goes back to a lower map version", "cluster/mapstore/watcher.go", "w.storeMap(newer, ", "w.storeMap(loaded, ").
+			setTest("internal/cluster/mapstore", "TestReadThatAPushOvertakesLowersNoVersion"),
 		newMutant(13, "a stale map proves that a bucket is absent", "gateway/gateway.go",
 			"			return bucket, nil\n		}\n", "			return bucket, nil\n		}\n		return nil, object.ErrNoSuchBucket\n"),
 		newMutant(13, "a gateway reads maps only from the backend", "cluster/mapstore/relay.go", "if current == nil || len(current.Members) == 0 {", "if true {").

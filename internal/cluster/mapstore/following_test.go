@@ -25,6 +25,8 @@ type followingFixture struct {
 	// callCounts counts the backend calls of each process, which fail while isCutOff is set.
 	callCounts map[string]int
 	isCutOff   bool
+	// replyDelay follows each call of the follower.
+	replyDelay time.Duration
 }
 
 func runFollowingTest(t *testing.T, test func(*followingFixture)) {
@@ -34,6 +36,9 @@ func runFollowingTest(t *testing.T, test func(*followingFixture)) {
 			return &backendtest.Interceptor{Backend: store, Intercept: func(_ backendtest.Call, execute func() error) error {
 				if f.callCounts[name]++; f.isCutOff {
 					return errors.New("the backend is unreachable")
+				}
+				if name == "gateway" {
+					defer s.Sleep(f.replyDelay)
 				}
 				return execute()
 			}}
@@ -127,5 +132,20 @@ func TestFollowerThatIsFarBehindReadsTheBackend(t *testing.T) {
 		version := f.announceMap()
 		require.True(t, f.WaitUntil(time.Second, func() bool { return f.follower.GetMap().Version == version }))
 		require.Positive(t, f.callCounts["gateway"])
+	})
+}
+
+func TestReadThatAPushOvertakesLowersNoVersion(t *testing.T) {
+	runFollowingTest(t, func(f *followingFixture) {
+		f.replyDelay = 100 * time.Millisecond
+		var version clustermap.Version
+		f.Go(func() {
+			f.Sleep(f.replyDelay / 2)
+			f.replyDelay = 0
+			version = f.announceMap()
+		})
+		refreshed, err := f.follower.Refresh()
+		require.NoError(t, err)
+		require.Equal(t, version, refreshed.Version)
 	})
 }
