@@ -115,3 +115,29 @@ In single runs, a poll interval of 1 ms gave 45,400/s, no `SCHED_BATCH` 58,000, 
 
 **Huge pages for the heap, without faults on the loop.** A goroutine applied `MADV_COLLAPSE` to each 2 MiB that was already 40% resident. In a paired run, gateways, owners, storage and backend servers
 saved 1, 2, 2 and 5.5%. Collapsing the program's text as well added nothing. Each collapse blocks its range for 1.5 ms, and the resident size grows, so it was not kept.
+
+## The result, with the new path of small requests
+
+`3b1c2ad1` alternated three times with the third release, `7f9a478`, on a 32-core AMD EPYC virtual machine. Each load ran for 2 s on an empty store, and the lookups on tmpfs.
+The host was busy: the cores waited for 44, 36 and 45 s in the third release's runs, and for 395, 72 and 5 s in the others. Cells list the three runs.
+
+| Four cores; p99, ms | The third release | `3b1c2ad1` | With TLS between nodes |
+|---|---|---|---|
+| 16,000 writes/s | 21, 124, 24 | | |
+| 20,000 | 24, 53, 19 | | 37, 23, 30 |
+| 24,000 | 832, 1,868, 34 | 69, 22, 24 | 144, 27, 39 |
+| 28,000 | | 149, 24, 33 | 1,245, 152, 103 |
+| 32,000 (the floor: 164, 24, 95) | | 120, 26, 36 | |
+| CPU time for a write at 24,000/s, µs | 163, 170, 141 | 127, 116, 123 | 132, 122, 129 |
+| 60,000 lookups/s | 1,024, 87, 25 | 1,753, 266, 52 | |
+| 30,000 operations/s of `cache`, with a build cache's sizes | 226, 108, 64 | 1,589, 404, 64 | |
+
+| 40/24/24 on 24 cores, 1 KiB, creates/s | The third release | `3b1c2ad1` |
+|---|---|---|
+| 1,024 clients | 54,700, 59,200, 29,700 | 15,000, 30,500, 63,100 |
+| 4,096 clients | 112,700, 132,400, 108,100 | 20,600, 62,800, 118,700 |
+
+So the rate within 25 ms rose from 20,000/s to between 24,000 and 28,000, and with TLS it is about 20,000. The wide shape is level in its one quiet run. The goals of 2, 1.5 and 2 times are missed.
+
+**This machine's disk ends a longer run.** At 26,000 writes/s, which is 500 MiB/s, the p99 of each 2 s was 20 to 30 ms for 12 s, and then 222 to 643 ms. At that moment the device's mean
+write latency rose from 0.1 to 7 ms, and its rate fell to 450 MiB/s. So it sustains about 23,000 writes/s of 8 KiB.
