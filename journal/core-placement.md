@@ -129,8 +129,8 @@ A gateway decides for itself and tells its neighbors by a call, which expires. `
 | Rule for a core beyond the gateways' half | Eight cores, 54,000 writes/s: p99, ms | Closed loop of 1,024 |
 |---|---|---|
 | Never, except by sharing | 29, 34, 32; 26 | 61,200, 62,500, 64,200; 64,600 |
-| The servers' cores are less than 85% busy | 113, 60, 44 | 48,700, 49,100, 62,600 |
-| Their load would be less than 80% of the rest | 78 | 58,700 |
+| The servers' cores are less than 85% busy (`fbdfb24b`) | 113, 60, 44 | 48,700, 49,100, 62,600 |
+| Their load would be less than 80% of the rest (`aa0caff8`) | 78 | 58,700 |
 | **It would be at most 50% of the rest** | The rule does not apply here | |
 
 The second row ran beside the first three runs of the first, and the third beside its last. My guess had been a gain of a third from the 1.5 idle cores. But the servers work in bursts, since
