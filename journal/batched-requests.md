@@ -66,5 +66,9 @@ At 16,000 writes/s and with 512 clients, one paired run each, on tmpfs and a bus
 
 ## Tests that assumed one message for each request
 
-`TestQueriesOfPredecessorsCountTowardTheSendersShare` limits an owner by messages, which puts now share, so it sends deletes. Two others depended on the simulator's schedule.
+The simulator charged a limited owner for each message, so a batch cost it as much as one request. The gates then admitted two to three times the load, and after a cut link the held requests, which are resent alone, kept the owner
+busy until it lost its lease: `TestLightClientsAreServedBehindACutLinkDuringAnOverload` failed in three of eight seeds. It now charges for each request, as the tests assume, and all eight pass.
+A real owner also pays more for a request that comes alone, by a much smaller factor. Resending in batches would remove that, and was not built.
+
+Two other tests depended on the simulator's schedule.
 In one, a busy client lost its [affinity to a volume](extent-batching.md) whenever a batch had a single body; it now keeps it, and uses 92 to 102 volumes in 60 s instead of 153 to 185.

@@ -14,6 +14,7 @@ import (
 	"tenure/internal/backend/backendtest"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/platform/sched"
 	"tenure/internal/simulation/simulator"
@@ -277,7 +278,7 @@ func TestAdmittedDeletionsWaitForAsLongAsOthersComplete(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		const entryCount = 2000
 		for _, server := range f.servers {
-			f.DegradeLinks(simulator.Degradation{Destination: server.process.GetName(), MessageCost: 20 * time.Millisecond})
+			f.DegradeLinks(simulator.Degradation{Destination: server.process.GetName(), MessageCost: 20 * time.Millisecond, CountRequests: metadatarpc.CountRequests})
 		}
 		counts := f.sendConcurrently(entryCount, func(index int) error {
 			write := newWrite(fmt.Sprint(index), "", unconditional)

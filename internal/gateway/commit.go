@@ -154,6 +154,7 @@ func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int
 }
 
 // commitWrite returns the outcome of write. It never deletes the write's pieces (R17).
+// A put may make its first call in startCommit instead, which must exclude every write that needs a step before that call.
 func (g *Gateway) commitWrite(write *pendingWrite) (metadatarpc.Outcome, error) {
 	if write.turn != nil {
 		if reply, err := g.sendInTurn(write); err != nil {

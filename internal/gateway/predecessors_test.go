@@ -80,17 +80,16 @@ func TestQueriesOfPredecessorsCountTowardTheSendersShare(t *testing.T) {
 		f.recreateBucketOften()
 		f.editDraft(func(draft *clustermap.Draft) { draft.CreateBucket("other", 0) })
 		for _, server := range f.servers {
-			f.DegradeLinks(simulator.Degradation{Destination: server.process.GetName(), MessageCost: 5 * time.Millisecond})
+			f.DegradeLinks(simulator.Degradation{Destination: server.process.GetName(), MessageCost: 5 * time.Millisecond, CountRequests: metadatarpc.CountRequests})
 		}
 		const duration = 5 * time.Second
 		endTime, counts := f.Now()+duration, map[string]int{}
 		f.sendConcurrently(400, func(index int) error {
 			for sequence := 0; f.Now() < endTime; sequence++ {
-				// Each delete is a message of its own, so the links limit the requests of both buckets. Puts would share messages.
-				write := newWrite(fmt.Sprint(index, "-", sequence), "id", unconditional)
-				write.Bucket = []string{bucketName, "other"}[index%2]
-				if write.AccessKeyID = write.Bucket; f.DeleteObject(write) == nil {
-					counts[write.Bucket]++
+				put := newPut(fmt.Sprint(index, "-", sequence), "A", "id", unconditional)
+				put.Bucket = []string{bucketName, "other"}[index%2]
+				if put.AccessKeyID = put.Bucket; getError(f.PutObject(put)) == nil {
+					counts[put.Bucket]++
 				}
 				f.Sleep(time.Millisecond)
 			}

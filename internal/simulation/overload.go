@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tenure/internal/gateway/api"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/simulation/simulator"
 	"tenure/internal/tools/history"
@@ -26,7 +27,7 @@ const (
 // cpuCosts is the CPU time of a server that limitCPU holds back. An owner pays for each request, and the other
 // roles mostly for the bytes of their batches.
 var cpuCosts = map[roleName]simulator.Degradation{
-	roleMetadata: {MessageCost: 2 * time.Millisecond},
+	roleMetadata: {MessageCost: 2 * time.Millisecond, CountRequests: metadatarpc.CountRequests},
 	roleStorage:  {MessageCost: 100 * time.Microsecond, ByteCost: time.Microsecond},
 	roleBackend:  {MessageCost: 100 * time.Microsecond, ByteCost: 5 * time.Microsecond},
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
 )
 
 // batchFieldCount is the length of an encoded Batch's array.
@@ -37,4 +38,13 @@ func (b *Batch) UnmarshalInto(encoded []byte, getRequest func(index int) *Reques
 		request.MapVersion, request.Owner, b.Requests = b.MapVersion, b.Owner, append(b.Requests, request)
 	}
 	return err
+}
+
+// CountRequests returns the length of the Batch in message, or 1 for a call of another method. The simulator charges an owner for each.
+func CountRequests(method rpc.MethodID, message []byte) int {
+	var batch Batch
+	if method != ExecuteBatch.GetID() || batch.UnmarshalInto(message, func(int) *Request { return new(Request) }) != nil {
+		return 1
+	}
+	return len(batch.Requests)
 }

@@ -65,6 +65,9 @@ func NewMethod[Request, Reply any](name string, lane Lane) Method[Request, Reply
 
 func computeMethodID(name string) MethodID { return MethodID(crc32.ChecksumIEEE([]byte(name))) }
 
+// GetID returns the ID of the method on the wire.
+func (m Method[Request, Reply]) GetID() MethodID { return m.id }
+
 // WithLane returns the same method, sent on lane.
 func (m Method[Request, Reply]) WithLane(lane Lane) Method[Request, Reply] {
 	m.lane = lane

@@ -3,6 +3,8 @@ package simulator
 import (
 	"slices"
 	"time"
+
+	"tenure/internal/platform/rpc"
 )
 
 // retransmissionTimeout is the minimum of Linux's TCP.
@@ -21,6 +23,8 @@ type Degradation struct {
 	// MessageCost is the time for which each message occupies a queue that all matching messages share, such as
 	// the CPU of Destination. A request also occupies it for ByteCost for each of its bytes.
 	MessageCost, ByteCost time.Duration
+	// CountRequests, if set, returns the number of requests in the message of a call. Each then costs MessageCost.
+	CountRequests func(method rpc.MethodID, message []byte) int
 	// MaxPacketWait, if set, limits the wait in that queue for a message of up to maxPacketBytes, as the finite buffer of a link does.
 	MaxPacketWait time.Duration
 	// MaxMessageBytes, if set, drops each larger message, as a link with a wrong MTU does. It needs Source and Destination.
@@ -41,7 +45,7 @@ func (s *Simulator) DegradeLinks(degradation Degradation) (restore func()) {
 
 // DrawLinkDelay returns the delay that degradations add to one message from source to destination.
 func (s *Simulator) DrawLinkDelay(source, destination string) time.Duration {
-	return s.drawMessageDelay(source, destination, 0)
+	return s.drawMessageDelay(source, destination, nil, 0)
 }
 
 func (s *Simulator) isTooLarge(route link, messageBytes int) bool {
@@ -64,12 +68,16 @@ func (s *Simulator) getTransmissionEnd(route link) (endTime time.Duration) {
 	return endTime
 }
 
-func (s *Simulator) drawMessageDelay(source, destination string, byteCount int) (delay time.Duration) {
+// drawMessageDelay takes a nil request for any other message.
+func (s *Simulator) drawMessageDelay(source, destination string, request *callInFlight, byteCount int) (delay time.Duration) {
 	for _, d := range s.network.degradations {
 		if !d.matchesLink(link{source, destination}) {
 			continue
 		}
 		cost := d.MessageCost + time.Duration(byteCount)*d.ByteCost
+		if request != nil && d.CountRequests != nil {
+			cost += time.Duration(d.CountRequests(request.call.Method, request.request)-1) * d.MessageCost
+		}
 		if d.queueEmptyAt = max(d.queueEmptyAt, s.Now()) + cost; d.BusyTime != nil {
 			*d.BusyTime += cost
 		}

@@ -107,11 +107,12 @@ func (s *Simulator) transmit(c *callInFlight, route link, messageBytes int, deli
 		}
 		return
 	}
+	var request *callInFlight
 	byteCount := 0
 	if route.source == c.caller.name {
-		byteCount = messageBytes
+		request, byteCount = c, messageBytes
 	}
-	s.Schedule(s.drawLatency()+s.drawMessageDelay(route.source, route.destination, byteCount), deliver)
+	s.Schedule(s.drawLatency()+s.drawMessageDelay(route.source, route.destination, request, byteCount), deliver)
 	if byteCount > 0 && c.call.OnProgress != nil {
 		c.scheduleProgress(min(s.getTransmissionEnd(route), s.Now()+rpc.MaxTransitTime))
 	}
