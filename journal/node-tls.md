@@ -34,7 +34,7 @@ a record of each header, attachment and message, and its `Conn` is several cold 
 |---|---|
 | Kernel TLS | The test machines' kernels lack it, so it could not be tested. Not built |
 | A record format of our own, with keys from the exporter | It saves the sender's last copy too. But it would be a new protocol, with nothing to check it against. Not built |
-| TLS 1.3's own records, with the traffic secrets of a `crypto/tls` handshake | Chosen. The bytes on the wire are unchanged, so a test runs each side against `crypto/tls` |
+| TLS 1.3's own records, with the traffic secrets of a `crypto/tls` handshake | Built, and later removed. The bytes on the wire are unchanged, so a test runs each side against `crypto/tls` |
 
 The sender gathers a record in a buffer that stays in the cache, and encrypts it there. The receiver decrypts into the attachment. These are two profiles at 9,000 writes/s of 8 KiB on four
 cores of an Intel Ice Lake virtual machine, in µs for each write. The second has [appends in huge pages](disk-io.md#appends-without-a-copy) too, which is 3 µs of its storage servers' gain. Its other rows were about 8% slower.
@@ -48,3 +48,11 @@ cores of an Intel Ice Lake virtual machine, in µs for each write. The second ha
 
 The gateways gained nothing: their first copy pays for the cache misses, and the second was nearly free. What remains is AES-GCM, four passes over each body.
 Go's uses 128-bit instructions. VAES would be two to three times as fast, but that is assembly for a cipher, which we did not write.
+
+## Why the records went back to crypto/tls
+
+`3c3de4a2` has the record layer, and it was removed again before a release. Apart from the huge pages, which stay, it saved about 8 µs of a write's 130, all of it in the servers.
+The gateways limit the rate, and they gained nothing. The price was 300 lines of our own cryptographic code, which took its secrets from `KeyLogWriter`, a debugging interface,
+and which would get none of the standard library's fixes. The removal itself was not timed.
+
+One part remains: a reader gives up its task when its connection has no input. For that, `recordSocket` hands `crypto/tls` one record at a time, so that it hides no input.

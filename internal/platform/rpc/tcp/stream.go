@@ -41,10 +41,9 @@ func (t *Transport) openStream(socket *eventloop.Connection, local side, expecte
 	connection := &stream{socket, socket, socket.WriteSegments}
 	err := socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err == nil && t.options.TLS != nil {
-		var reader *recordReader
-		var writer *recordWriter
-		reader, writer, err = startTLS(socket, t.options.TLS, local)
-		connection = &stream{reader, writer, writer.writeSegments}
+		var session *tlsSession
+		session, err = startTLS(socket, t.options.TLS, local)
+		connection = &stream{session, session, session.writeSegments}
 	}
 	if err == nil {
 		err = authenticate(connection, t.options.Secret, local, expected)

@@ -1,129 +1,53 @@
 package tcp
 
 import (
-	"cmp"
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/sha256"
-	"crypto/sha512"
+	"bufio"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"net"
+	"slices"
 	"syscall"
 
-	"golang.org/x/crypto/chacha20poly1305"
+	"tenure/internal/platform/buffer"
 )
 
-// cipherSuite describes a cipher suite of TLS 1.3.
-type cipherSuite struct {
-	newHash  func() hash.Hash
-	keyBytes int
-	newAEAD  func(key []byte) (cipher.AEAD, error)
-}
+// The sizes of TLS records (RFC 8446, section 5).
+const (
+	recordHeaderBytes  = 5
+	recordPayloadBytes = 16 << 10
+	maxRecordBytes     = recordHeaderBytes + recordPayloadBytes + 256
+)
 
-var cipherSuites = map[uint16]cipherSuite{
-	tls.TLS_AES_128_GCM_SHA256:       {sha256.New, 16, newAESGCM},
-	tls.TLS_AES_256_GCM_SHA384:       {sha512.New384, 32, newAESGCM},
-	tls.TLS_CHACHA20_POLY1305_SHA256: {sha256.New, chacha20poly1305.KeySize, chacha20poly1305.New},
-}
-
-func newAESGCM(key []byte) (cipher.AEAD, error) {
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		return nil, err
-	}
-	return cipher.NewGCM(block)
-}
-
-// expandLabel is HKDF-Expand-Label with an empty context (RFC 8446, section 7.1).
-func (s cipherSuite) expandLabel(secret []byte, label string, size int) ([]byte, error) {
-	label = "tls13 " + label
-	info := append(binary.BigEndian.AppendUint16(nil, uint16(size)), byte(len(label)))
-	return hkdf.Expand(s.newHash, secret, string(info)+label+"\x00", size)
-}
-
-// deriveCipher computes the keys of a traffic secret (RFC 8446, section 7.3).
-func (s cipherSuite) deriveCipher(secret []byte) (derived recordCipher, err error) {
-	if len(secret) != s.newHash().Size() {
-		return derived, fmt.Errorf("a traffic secret has %d bytes, expected %d", len(secret), s.newHash().Size())
-	}
-	key, keyErr := s.expandLabel(secret, "key", s.keyBytes)
-	iv, ivErr := s.expandLabel(secret, "iv", recordNonceBytes)
-	copy(derived.iv[:], iv)
-	derived.aead, err = s.newAEAD(key)
-	return derived, cmp.Or(keyErr, ivErr, err)
-}
-
-// trafficSecrets receives the first application traffic secrets of one session, as its tls.Config.KeyLogWriter.
-type trafficSecrets struct{ client, server []byte }
-
-func (s *trafficSecrets) Write(line []byte) (int, error) {
-	var label string
-	var clientRandom, secret []byte
-	_, err := fmt.Sscanf(string(line), "%s %x %x", &label, &clientRandom, &secret)
-	switch label {
-	case "CLIENT_TRAFFIC_SECRET_0":
-		s.client = secret
-	case "SERVER_TRAFFIC_SECRET_0":
-		s.server = secret
-	}
-	return len(line), err
-}
-
-// handshakeSocket ends each read at the end of a record, so that crypto/tls buffers nothing that follows its handshake.
-type handshakeSocket struct {
-	net.Conn
-	header [recordHeaderBytes]byte
-	// position counts the bytes of the current record that have been read.
-	position int
-}
-
-func (s *handshakeSocket) Read(data []byte) (int, error) {
-	end := recordHeaderBytes
-	if s.position >= recordHeaderBytes {
-		if end += int(binary.BigEndian.Uint16(s.header[3:])); s.position == end {
-			s.position, end = 0, recordHeaderBytes
-		}
-	}
-	count, err := s.Conn.Read(data[:min(len(data), end-s.position)])
-	if s.position < recordHeaderBytes {
-		copy(s.header[s.position:], data[:count])
-	}
-	s.position += count
-	return count, err
-}
+// maxRecordBatchBytes limits the records of one system call.
+const maxRecordBatchBytes = 256 << 10
 
 type drainableSocket interface {
 	net.Conn
 	frameSource
 }
 
-// startTLS performs the handshake with crypto/tls, and returns the two directions of the session.
-// crypto/tls then sends nothing more, since each record of its own would reuse a nonce.
-func startTLS(socket drainableSocket, config *tls.Config, local side) (*recordReader, *recordWriter, error) {
-	var secrets trafficSecrets
-	config = config.Clone()
-	config.MinVersion, config.MaxVersion, config.SessionTicketsDisabled, config.KeyLogWriter = tls.VersionTLS13, tls.VersionTLS13, true, &secrets
-	session, inputSecret, outputSecret := tls.Server(&handshakeSocket{Conn: socket}, config), &secrets.client, &secrets.server
+// tlsSession is a TLS connection that implements frameSource, and sends many records with one system call.
+type tlsSession struct {
+	connection *tls.Conn
+	socket     *recordSocket
+	// mayHavePlaintext is set if the last Read filled its argument, so that connection may hold the rest of a record.
+	mayHavePlaintext bool
+}
+
+func startTLS(socket drainableSocket, config *tls.Config, local side) (*tlsSession, error) {
+	session := &tlsSession{socket: &recordSocket{drainableSocket: socket, input: bufio.NewReaderSize(socket, readBufferBytes)}}
+	session.connection = tls.Server(session.socket, config)
 	if local == sideClient {
-		session, inputSecret, outputSecret = tls.Client(&handshakeSocket{Conn: socket}, config), outputSecret, inputSecret
+		session.connection = tls.Client(session.socket, config)
 	}
-	if err := session.Handshake(); err != nil {
-		return nil, nil, classifyHandshakeError(err)
+	if err := session.connection.Handshake(); err != nil {
+		return nil, classifyHandshakeError(err)
 	}
-	suiteID := session.ConnectionState().CipherSuite
-	suite, isKnown := cipherSuites[suiteID]
-	if !isKnown {
-		return nil, nil, fmt.Errorf("%w: unknown cipher suite %s", ErrRejected, tls.CipherSuiteName(suiteID))
-	}
-	input, inputErr := suite.deriveCipher(*inputSecret)
-	output, outputErr := suite.deriveCipher(*outputSecret)
-	return &recordReader{recordCipher: input, source: socket}, &recordWriter{recordCipher: output, destination: socket}, cmp.Or(inputErr, outputErr)
+	session.socket.isBatching = true
+	return session, nil
 }
 
 func classifyHandshakeError(err error) error {
@@ -133,4 +57,86 @@ func classifyHandshakeError(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: TLS failed; both nodes need the same TLS settings and certificate authority: %w", ErrRejected, err)
+}
+
+func (s *tlsSession) Read(data []byte) (int, error) {
+	count, err := s.connection.Read(data)
+	s.mayHavePlaintext = count == len(data)
+	return count, err
+}
+
+// IsDrained implements frameSource.
+func (s *tlsSession) IsDrained() bool {
+	return !s.mayHavePlaintext && s.socket.input.Buffered() == 0 && s.socket.IsDrained()
+}
+
+func (s *tlsSession) Write(data []byte) (int, error) {
+	if err := s.writeSegments([][]byte{data}); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// writeSegments sends the concatenation of segments, and clears their elements.
+func (s *tlsSession) writeSegments(segments [][]byte) error {
+	defer clear(segments)
+	for _, segment := range segments {
+		for chunk := range slices.Chunk(segment, recordPayloadBytes) {
+			_, err := s.connection.Write(chunk)
+			if err == nil && len(s.socket.output.GetBytes()) > maxRecordBatchBytes-maxRecordBytes {
+				err = s.socket.flushRecords()
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return s.socket.flushRecords()
+}
+
+// recordSocket lies between crypto/tls and a socket, and lets one system call carry many records. It also keeps the writer
+// from waiting while it holds the mutex of crypto/tls, which the reader on the same loop takes to send an alert.
+type recordSocket struct {
+	drainableSocket
+	input *bufio.Reader
+	// unreadRecordBytes is the part of the current record that Read has not returned.
+	unreadRecordBytes int
+	// isBatching is set after the handshake. Only flushRecords then writes to the socket.
+	isBatching bool
+	// output is nil between writes. So the connections of a loop use the same buffer, which stays in the processor's cache.
+	output *buffer.Buffer
+}
+
+// Read ends at the end of a record, so that crypto/tls holds no input that IsDrained cannot see.
+func (s *recordSocket) Read(data []byte) (int, error) {
+	if s.unreadRecordBytes == 0 {
+		header, err := s.input.Peek(recordHeaderBytes)
+		if err != nil {
+			return 0, err
+		}
+		s.unreadRecordBytes = recordHeaderBytes + int(binary.BigEndian.Uint16(header[3:]))
+	}
+	count, err := s.input.Read(data[:min(len(data), s.unreadRecordBytes)])
+	s.unreadRecordBytes -= count
+	return count, err
+}
+
+func (s *recordSocket) Write(data []byte) (int, error) {
+	if !s.isBatching {
+		return s.drainableSocket.Write(data)
+	}
+	if s.output == nil {
+		s.output = buffer.Allocate(maxRecordBatchBytes)
+		s.output.Bytes = s.output.Bytes[:0]
+	}
+	s.output.Bytes = append(s.output.Bytes, data...)
+	return len(data), nil
+}
+
+func (s *recordSocket) flushRecords() error {
+	records := s.output
+	s.output = nil
+	defer records.Release()
+	_, err := s.drainableSocket.Write(records.GetBytes())
+	return err
 }
