@@ -16,6 +16,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Administrative changes](administrative-changes.md)
 - [The takeover after an election in a large cluster](takeover-after-election.md)
 - [A change of the map costs only what changed](map-changes.md)
+- [A controller that only controls](planner.md)
 
 ## Backend
 
