@@ -58,6 +58,15 @@ Pacing the first read by its own duration was wrong: a read that has waited for 
 The sum subtracts a report's old row and adds the new one. A maximum cannot be lowered that way, so a volume's lifetime became the mean over the owners, which hashing gives the same groups.
 The planner's memory and each owner's count still grow with owners times volumes.
 
+| Real processes with data in memory, 500 creates/s, and a load average of 65 to 175 on 24 cores | Repair | Longest outage after the kill |
+|---|---|---|
+| 150, of which 48 metadata servers; 3,000 volumes | 166 replicas in 7 s, with `repair_delay` at 5 s. The controller sent 910 frames/s, against 897 while idle | 0.95 s |
+| 100; 20,000 volumes | 859 in 9 s | 3.3 s |
+| 150; 20,000 volumes | **Failed:** 971 requests timed out, and the controller changed | |
+| The same again, to measure its CPU | 571 in 6 s, on 4.5 cores in all | 1.2 s |
+
+The failed run was slow from its first seconds, and its backend servers did not answer each other. Two searches for mutants ran beside it. We suspect starved cores, but its CPU shares were not recorded.
+
 ## A simulation of 1,000 processes in a minute
 
 The first version took 366 s on a busy machine, nearly all of it in copies of the map.
@@ -73,5 +82,6 @@ The second row's last two changes had been 18 and 8 GB of 41 GB allocated, and a
 ## Left open
 
 - A cold start assigns all shards to the members that join within 250 ms, which were 6 of 150.
+- Each flush stores all usage rows of its shard, which is the likely cause of the 0.5 MB/s that an idle owner with 25 shards and 20,000 volumes sends.
 - Each plan makes every metadata server read the backend.
 - Near a quota, each owner may still report every 5 ms. That now reaches the planner.
