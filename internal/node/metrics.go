@@ -113,7 +113,9 @@ func (m *metadataService) collectMetrics(sample *telemetry.Sample) {
 	sample.AddCounter("collector_failures_total", "Scans, relocations and expirations that failed and will be repeated.", float64(collection.FailureCount))
 	sample.AddGauge("collector_stored_bytes", "Size of one copy of all volumes. Only the planner reports it.", float64(collection.StoredBytes))
 	sample.AddGauge("collector_live_bytes", "Referenced part of the stored bytes. Only the planner reports it.", float64(collection.LiveBytes))
-	sample.AddGauge("collector_removal_lag_seconds", "Longest wait of a condemned volume, or for the overdue counts of a shard, under all controllers. Only the planner reports it.", collection.RemovalLag.Seconds())
+	sample.AddGauge("collector_removal_lag_seconds",
+		"Longest wait of a condemned volume, or for the overdue counts of a shard, under all controllers. Only the planner reports it.",
+		collection.RemovalLag.Seconds())
 	collectBucketMetrics(sample, m.Collector.GetUsage())
 	if current := m.Watcher.GetMap(); current != nil {
 		collectMapMetrics(sample, current)

@@ -11,7 +11,7 @@ func init() {
 			setTest("internal/controller", formerServerTest),
 		newMutant(27, "a former server is released before its records are merged", "controller/planner/moves.go",
 			"return server.isReplicaComplete(volume.ID) &&", "return server.countsAsCopy(volume.ID) &&").
-			setTest("internal/controller", formerServerTest),
+			setTest("internal/controller/planner", "TestFormerServerIsReleasedOnlyOnceBothReplicasHaveItsRecords"),
 		newMutant(27, "an unreadable record counts as lost", "storage/transfer.go", "if reply.Unreadable {", "if false {").
 			setTest("internal/storage", "TestCopyIsPartialWhileARecordIsUnreadable"),
 		newMutant(2, "one declaration gives up the disks of all servers", "controller/planner/lost.go",
