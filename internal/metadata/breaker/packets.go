@@ -14,7 +14,10 @@ import (
 // A server whose links all drop large packets answers every probe and renews its lease, but no relay can deliver a large request to it.
 
 const (
-	packetCheckInterval = time.Second
+	// The pause after a successful check is packetPauseFactor times its duration, within these limits. So the checks take a small share of a slow link.
+	minPacketCheckInterval = time.Second
+	maxPacketCheckInterval = 4 * time.Second
+	packetPauseFactor      = 20
 	// failedPacketCheckCount checks that fail in sequence start the comparison with other members.
 	failedPacketCheckCount = 2
 	// A lost packet stalls its connection, so padded probes use a lane that carries no other call to a backend server.
@@ -55,6 +58,7 @@ func (b *Breaker) StartPacketChecks(ctx context.Context, watcher clustermap.Watc
 		})
 	}
 	sched.RunPeriodically(ctx, b.endpoint.Runtime, checkInterval, func() {
+		startedAt := b.endpoint.Runtime.Now()
 		switch isDropping := checkPackets(); {
 		case isDropping == b.dropsLargePackets.Swap(isDropping):
 		case isDropping:
@@ -64,7 +68,8 @@ func (b *Breaker) StartPacketChecks(ctx context.Context, watcher clustermap.Watc
 			b.closed.Broadcast()
 		}
 		if failedCount == 0 {
-			b.endpoint.Runtime.Sleep(packetCheckInterval - checkInterval)
+			pause := packetPauseFactor * (b.endpoint.Runtime.Now() - startedAt)
+			b.endpoint.Runtime.Sleep(min(max(pause, minPacketCheckInterval), maxPacketCheckInterval) - checkInterval)
 		}
 	})
 }
