@@ -9,6 +9,8 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Two serial syncs: copies of log batches, or groups of witnesses](log-copies.md)
 - [A takeover on a saturated cluster](takeover.md)
 - [Failure detection](failure-detection.md)
+- [One table of liveness, and a controller that is chosen by its reach](liveness.md)
+- [Sealing before the lease expires](early-seals.md)
 - [Slow owners, hot shards and the pause of a handoff](slow-owners.md)
 - [Peer health, resends and the relay](peer-health.md)
 - [Distributing the cluster map](map-distribution.md)

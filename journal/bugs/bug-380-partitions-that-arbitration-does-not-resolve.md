@@ -1,4 +1,4 @@
-# Bug 380: partitions that the storage servers' arbitration does not resolve in 10 s (open)
+# Bug 380: partitions that the storage servers' arbitration does not resolve in 10 s
 
 **Found by** an independent model, on real processes, and by random partitions in the simulator. It is what remains of [bug 336](bug-336-majority-that-reaches-only-the-backend.md). Nothing is lost.
 
@@ -32,13 +32,13 @@ A run *fails* if a write through the first gateway takes over 10 s. Many of thes
 | The winner of an arbitration campaigns first, with up to seven members | The last case takes at most 9.2 s in 20 seeds, instead of 12.6 s | Several winners campaign at once. A crash of the next controller then took up to 0.9 s instead of 0.3 s, and `TestControllerAndOwnersFailTogether` fails |
 | A candidate that no arbiter has answered campaigns one lease later | The last case takes at most 5.7 s | The first case fails in 17 of 20 seeds instead of 13, and takes up to 36 s instead of 27 s |
 
-**Left to try.** Relayed votes and the narrower tie-break give more arbitrations a winner. They have not been measured since the fix of bug 407.
+**Fix.** The controller publishes its own reach in the map, and a server with a better one campaigns: see [liveness.md](../liveness.md). No arbitration needs a winner any more.
 
-**Seen only in the simulator.** If one-way cuts also drop replies, most gateways can mark the winner as isolated. Its shards then go to new incarnations of two partitioned members, which are sealed in turn for as long as the fault lasts.
-Eight variants of that fault on real processes did not show it.
+**Seen only in the simulator.** Before the fix, if one-way cuts also dropped replies, most gateways can mark the winner as isolated. Its shards then go to new incarnations of two partitioned members, which are sealed in turn for as long as the fault lasts.
+Eight variants of that fault on real processes did not show it. It was not tried again.
 
-**Tests.** These are expected to fail:
+**Tests.** These failed before the fix:
 
-- `TestShardsLeaveAServerWhileOnlyGatewaysReachTheOthers`. It exceeds 10 s in 13 of 20 seeds, so it runs until one does. It requires recovery within a minute.
+- `TestShardsLeaveAServerWhileOnlyGatewaysReachTheOthers`. It exceeded 10 s in 13 of 20 seeds.
 - `TestServerWithACutLinkToAnArbiterReplacesAnOnlyMemberThatAcceptsNoCalls`.
 - `TestDrainedStorageServerDoesNotTieAnArbitration`.

@@ -1,4 +1,4 @@
-# Bug 408: a side with most servers and no gateway keeps its shards (open)
+# Bug 408: a side with most servers and no gateway keeps its shards
 
 **Found by** a model, in the random partitions of [bug 407](bug-407-arbitration-winner-without-gateways.md). Nothing is lost.
 
@@ -10,6 +10,6 @@ It is 28 of the 29 simulated outages over 10 s that remain after the fix of bug 
 
 **Attempts.** None for this bug alone. Bug 407 lists one in which a controller without gateways resigns: it left 27 such outages, and delayed another recovery by 27 s.
 
-**Left to try.** Arbiters that no gateway reaches could leave the count. The other side cannot call them, so they would have to say so through the backend, which changes a stored format.
+**Fix.** A controller that no gateway reaches says so in the map, and any server that a gateway reaches then replaces it: see [liveness.md](../liveness.md).
 
-**Test.** `TestShardsLeaveAMajorityThatNoGatewayReaches` is expected to fail.
+**Tests.** `TestShardsLeaveAMajorityThatNoGatewayReaches` failed before the fix. `TestSideWithTheGatewaysGetsEveryShard` draws such partitions.

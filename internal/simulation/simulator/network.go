@@ -38,6 +38,7 @@ type Message struct {
 	Source      *Process
 	Destination string
 	Method      rpc.MethodID
+	Lane        rpc.Lane
 }
 
 // SetRequestObserver registers a function that sees each request, so that a
@@ -168,7 +169,7 @@ func (p *Process) Handle(method rpc.MethodID, handler rpc.Handler) {
 func (p *Process) Send(call rpc.Call) {
 	s := p.simulator
 	if s.network.observer != nil && !p.isCrashed {
-		s.network.observer(Message{Source: p, Destination: call.Peer.Address, Method: call.Method})
+		s.network.observer(Message{Source: p, Destination: call.Peer.Address, Method: call.Method, Lane: call.Lane})
 	}
 	c := &callInFlight{caller: p, call: call, request: encodeMessage(call.Message), health: p.GetHealth(call.Peer)}
 	c.call.Message = nil

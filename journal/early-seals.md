@@ -1,0 +1,65 @@
+# Sealing before the lease expires
+
+## Problem
+
+After a pause of an owner or the loss of the controller's host, the longest request took 2.5 to 2.65 s at 60% of the peak, and 2 s of that was the lease. A shorter lease also lowers the tolerated latency of the backend, and 500 ms had caused
+elections without a fault on a busy machine.
+
+## Decision
+
+No observer can tell a stopped process from a starved one. It can tell whether the silence is *sudden*: a starved machine first shows as late answers and late timers, usually of several processes.
+[The conditions](../docs/protocols/liveness.md#early-seals) all test that, and the lease decides whenever one fails. Two further choices:
+
+- **Only a member with requests is sealed early.** Nobody waits for an idle one, and an existing test requires that an idle member survive pauses of 900 ms.
+- **The limit on concurrent early seals is read from the map**, as the logs that shards still inherit from. It survives an election, and a slow backend holds it by itself.
+
+The arbiters are the observers, and not the successors: with three metadata servers, the loss of the controller leaves only one other.
+
+## Stages
+
+One machine, eight cores, data on tmpfs: 2 gateways, 4 metadata, 6 storage and 3 backend servers in network namespaces, with 64 shards. The peak was 15,600 to 16,100 requests/s of 8 KiB, and the load 9,500/s.
+The large index had about 4 million objects, and its runs used bodies of 1 KiB to fit in memory. Each cell has two runs, in seconds after the fault.
+
+| Arbiters wait | Index | Fault | Seal starts, after any election | Last shard serves | Longest request |
+|---|---|---|---|---|---|
+| 375 ms | Empty | Pause | 0.61, 0.58 | 0.66, 0.61 | 0.76, 0.70 |
+| | | Host | 0.57, 0.57 | 0.63, 0.61 | 0.72, 0.74 |
+| 625 ms | Large | Pause | 0.84, 0.87 | 0.94, 1.03 | 1.08, 1.22 |
+| | | Host | 0.83, 0.87 | 0.88, 0.96 | 1.04, 1.12 |
+@@ROWS
+
+The seal and its map took 14 to 60 ms, and opening the shards 20 to 150 ms. The rest is the backlog. 500 ms was chosen, as the longest wait that left a margin to 1.2 s.
+Loading filters at the suspicion has no separate measurement: an owner of this index has only a few MB of them. A unit test shows that the open then reads none again.
+
+## False seals
+
+@@FALSE
+In the simulator, each condition has a case that it alone must prevent. An hour at the peak was not run.
+
+## What failed
+
+- **The last list had to start after the votes.** With a wait of three half ticks, those ended just as the regular list began, and each such confirmation lost a tick.
+- **Any new batch refuted the silence.** A cut-off owner's last put lands late, which cost it the whole lease. One batch now only restarts the wait for a quiet log.
+
+## A kill on a saturated backend
+
+`TestOverloadWithDrainsAndLostServers` needed 6.7 to 7.9 s of its 10 s for two cycles after a kill. [takeover.md](takeover.md) blamed batches of one record. Counting each owner's calls to the backend showed otherwise, on a link of 192 KiB/s:
+
+| Traffic | kB/s |
+|---|---|
+| Batches, of about 3 kB each, to three replicas | 100 to 150 |
+| Flushes | 30 to 75 |
+| Checks for the loss of large packets | 27 |
+| Lease lists, fence gets and all headers | 12 |
+
+Two cycles took 2.5 to 2.8 s even without a fault. The takeover's 18 serial calls each waited behind the controller's own batches, on one connection. Now a batch takes another connection while puts take 50 to 750 ms, and the checks pause for 20 times their duration.
+These are three pairs of simultaneous runs on eight otherwise idle cores, without the upper limit of 750 ms. The two changes were not measured separately.
+
+| | Before | After |
+|---|---|---|
+| From the kill until the last shard serves, s | 2.8, 3.0, 2.4 | 2.5, 1.9, 1.8 |
+| The first two cycles after the kill | 4.9, 5.1, 4.3 | 4.3, 3.2, 3.1 |
+| The next two, during the successors' flushes | 2.7, 2.7, 2.9 | 4.0, 3.5, 3.3 |
+| The longest request | 3.6, 3.3, 3.1 | 2.8, 2.1, 2.3 |
+
+At a load average of 150, the first two cycles took 5.8 and 8.6 s before, and 5.1 and 6.8 s after. So a crowded machine still takes more of the margin than the takeover does.
