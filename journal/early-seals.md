@@ -26,15 +26,17 @@ The large index had about 4 million objects, and its runs used bodies of 1 KiB t
 | | | Host | 0.57, 0.57 | 0.63, 0.61 | 0.72, 0.74 |
 | 625 ms | Large | Pause | 0.84, 0.87 | 0.94, 1.03 | 1.08, 1.22 |
 | | | Host | 0.83, 0.87 | 0.88, 0.96 | 1.04, 1.12 |
-@@ROWS
+| 500 ms | Large | Pause | 0.70, 0.70 | 0.77, 0.78 | 0.94, 0.88 |
+| | | Host | 0.76, 0.74 | 0.83, 0.82 | 0.97, 0.94 |
 
-The seal and its map took 14 to 60 ms, and opening the shards 20 to 150 ms. The rest is the backlog. 500 ms was chosen, as the longest wait that left a margin to 1.2 s.
+The seal and its map took 10 to 30 ms, and opening the shards 20 to 130 ms. The rest is the backlog. The wait is now 500 ms. With it and an empty index, three runs each had a longest request of 1.11, 1.10 and 0.91 s
+for the pause, and 0.92, 0.91 and 0.83 s for the host. Those and the large index were measured while the machine's other cores were saturated.
 Loading filters at the suspicion has no separate measurement: an owner of this index has only a few MB of them. A unit test shows that the open then reads none again.
 
 ## False seals
 
-@@FALSE
-In the simulator, each condition has a case that it alone must prevent. An hour at the peak was not run.
+There was none in 40 s at the peak (24,600 requests/s of 256 bytes), nor in 40 s at 60,000 offered. With a wait of 625 ms, there was none in seven minutes of a closed loop of 1,024 clients at a load average of 120 to 400.
+The fault suite's overloads, which forbid any handoff, passed on that machine too. There, a real pause often waits for the lease, as intended. The simulator has seven cases of a silence that must not be sealed. An hour at the peak was not run.
 
 ## What failed
 

@@ -9,13 +9,13 @@ The common cause was that a controller resigned **blind**. It knew that it was b
 
 ## Decision
 
-`liveness.Table` holds the evidence, and one function derives a state from it. `liveness.Plan` is a pure function of the map and a snapshot, with about 60 scenarios as data.
+`liveness.Table` holds the evidence, and one function derives a state from it. `liveness.Plan` is a pure function of the map and a snapshot, with 67 scenarios as data.
 
 Every side of these partitions can read the map. So each server measures only its own links, the controller publishes its result, and a server with a strictly better one campaigns.
 Nobody resigns for a partition. A total order cannot cycle, so these went: `isCutInherited`, `isLastResort`, the penalty, `recordHandover`'s detection of livelocks, relayed probes, votes about pairs, and the planner's `IsCutOff`.
 A healthy cluster now sends the arbiters nothing.
 
-The four expected failures of the two bugs passed in the first run. So did all but two of the other 120 tests of the package, unchanged; those two found mistakes in the port.
+The four expected failures of the two bugs passed in the first run. So did all but two of the package's other tests, unchanged; those two found mistakes in the port.
 Two new tests draw lasting partitions. In 150 seeds each, the side with the gateways served every key within 10 s, and elections and seals ended within 20 s under any mix of cuts. CI runs 20 seeds.
 
 | Question | Chosen | Alternative |
@@ -23,7 +23,7 @@ Two new tests draw lasting partitions. In 150 seeds each, the side with the gate
 | How does a transient fault not move the role? | The controller counts a link that worked once in a lease, and a candidate one that worked throughout | Equal windows: after two storage servers return, whoever measures first would win. Not built |
 | When is reach measured? | After a sign of a partition | Always: simpler, but it loads a cluster whose takeover is already slow, which a test forbids |
 | When does a member run behind a cut? | After three renewals without an answer, less one half for each list without one | Two in total: a dead member's late batches kept two observers measuring, with 46 calls against a limit of 12 |
-| May one gateway's report isolate a member that a relay reaches? | No | It did. A cut between two hosts then caused a takeover only if one of them had the controller. Under a flood, 3 of 8 seeds had a seal afterwards |
+| May one gateway's report isolate a member that a relay reaches? | No | It did. A cut between two hosts then caused a takeover only if one of them had the controller. Under a flood, that takeover could cost the successor its lease, and keys over 10 s |
 
 **Left as it was.** `hasOtherRecentlySlowMember` still stops a series of handovers between slow controllers. The transport's health, the backend's heartbeats, the breaker and the planner's view of storage servers stay separate:
 they answer how to route, who has caught up, whether to give up one's own lease, and where to put data. The table reads the first of them.

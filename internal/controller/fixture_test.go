@@ -227,7 +227,8 @@ func (c *cluster) waitUntilBalanced(timeout time.Duration, ownerCount int) {
 	c.waitForMap(timeout, "shards are not balanced", func(current *clustermap.Map) bool {
 		counts := slices.Collect(maps.Values(current.CountShards()))
 		dedicatedCount := clustermaptest.CountDedicated(current)
-		return len(counts)+dedicatedCount == ownerCount && slices.Max(counts)-slices.Min(counts) <= 1 && !slices.ContainsFunc(current.Shards, func(shard clustermap.Shard) bool {
+		isEven := len(counts)+dedicatedCount == ownerCount && slices.Max(counts)-slices.Min(counts) <= 1
+		return isEven && !slices.ContainsFunc(current.Shards, func(shard clustermap.Shard) bool {
 			return shard.Releasing || shard.Source.Kind != clustermap.SourceOpened
 		})
 	})
