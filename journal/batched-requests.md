@@ -42,6 +42,9 @@ Most figures use [paired gateways](small-requests.md#paired-gateways) with 512 c
 | A cached body takes no permit, a version is one allocation, and a head and its content are one write | | 0.95, 0.95 |
 | Product | 0.72 | 0.71 |
 
+The whole cluster gains less, since the servers share its four cores. With 42,000 lookups/s offered on that machine, for 2 s on tmpfs, `7f9a478` completed 33,500 and 40,500, with p99s of 811 and 301 ms.
+`2153eb55` completed all, with 91 and 87 ms, and its gateways took 49 and 50 µs for each against 66 and 61. The goal of twice the lookups is missed: 36% of a read is system calls, which batches do not share.
+
 ## What the profile showed on the way
 
 - **The flat part was cache misses, at 0.2 to 0.4 µs each.** Single loads, such as the first field of a resumed request, had 0.5 to 1% of all samples. A request's state was nine objects of about 9 KB together, of which it touched a part of each.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,6 +34,12 @@ func TestGrantBindsItsKeyUntilItIsRevoked(t *testing.T) {
 		round := accessRound{client: new(*c), observer: c}
 		round.accessKeyID = "restricted"
 		require.True(t, round.checkGrant() && round.checkRevocation())
+		// That replay may have reached a gateway that did not know of the revocation yet.
+		revokedVersion := c.maps.latest.Version
+		require.True(t, c.WaitUntil(recoveryTimeout, func() bool {
+			return !slices.ContainsFunc(c.listNodes(roleGateway), func(n *node) bool { return n.gateway.Watcher.GetMap().Version < revokedVersion })
+		}))
+		require.True(t, round.expectStep("P4: the replay of a put at a gateway that denies it", round.firstPut, nil))
 	})
 }
 
