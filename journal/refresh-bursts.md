@@ -17,7 +17,7 @@ Profiles on another machine were divided into quarter seconds.
 | Fresh pages of tmpfs, probably | Two of its three runs collapsed while the storage servers' CPU time nearly doubled. The third had a p99 of 22 ms |
 | **Refreshes come in bursts** | Spikes to 60–90 ms had twice the disk's reads, and a quarter more of the owners' time. In the profiles, refreshes ran for 0.75 s of every 2 s |
 
-Flushes, merges, garbage collection and the value logs' maintenance each stayed below 4% of the two cores in any quarter second, apart from one collection at 6%.
+Flushes, garbage collection and the value logs' maintenance each stayed below 4% of the two cores in any quarter second, apart from one collection at 6%. No merge ran in those profiles.
 
 ## The bursts grow with the cache's age
 
