@@ -57,3 +57,20 @@ half of it in the instruction itself. So the page walks are the likely limit, an
 
 A backend server read and hashed a whole chunk of 64 KiB for each block of 4 KiB. Returning the block unverified, for the owner to check, would accept a valid block that a lost write had left in a reused segment.
 So `45efa407` keeps a checksum of each page in memory from the first read on, about 100 bytes for a chunk. `BenchmarkReadBlock` takes 4.6 to 5.0 µs for a block, and 24 to 25 for its chunk.
+
+## Results
+
+These are three runs each at `dde51c65`, on four cores of the idle machine. They include the gateway's changes of the same period.
+
+| Load | Figure | Runs |
+|---|---|---|
+| 24,000 writes/s of 1 KiB on tmpfs, empty store | Owner + backend, µs | 42, 40, 38 |
+| The same with 10 million objects | | 40, 41, 40 |
+| One key, one serial writer | Replaces/s | 638, 644, 604 |
+| The floor's serial creates, in the same runs | Creates/s | 1,002, 944, 908 |
+| A cache of 1 GiB at 16,000 writes/s and 4,000 lookups/s, for 10 s on the disk | p99, ms | 24, 255, 66 |
+
+The serial writer has 0.64 to 0.68 of the floor, against a goal of 0.8. Its time is spread evenly over the four roles, and its commit has three syncs that the floor lacks.
+The disk slows down after about 6 GiB, which the cache's runs exceed. They were not traced.
+
+At a moderate rate little has changed, since the commits fill whatever time is free. At 14,000 writes/s, two local pairs gave 66 and 65 µs for `767d2957`, and 63 and 60 afterwards.

@@ -8,6 +8,8 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendtest"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
@@ -99,4 +101,37 @@ func TestMalformedBatchDecidesNothing(t *testing.T) {
 		}
 		f.requireStatus(metadatarpc.StatusNoSuchKey, newLookup("a"))
 	})
+}
+
+// The read ends before maxBlockedTime, so the batch's own answer arrives, and no resend hides it.
+func TestLookupAloneOrInABatchUsesTheCutoffsOfItsStart(t *testing.T) {
+	for _, isBatched := range []bool{false, true} {
+		runFixture(t, func(*Options) {}, func(f *fixture) {
+			setTimes := func(now, cutoff clustermap.ClusterTime) {
+				f.server.Watcher.(*clustermaptest.Watcher).UpdateMap(func(next *clustermap.Map) {
+					next.ClusterTime = now
+					next.Buckets = []clustermap.Bucket{{ID: 1, Retention: clustermap.Retention{Groups: []clustermap.Group{{Cutoff: cutoff}}}}}
+				})
+			}
+			f.requireStatus(metadatarpc.StatusOK, f.newCreate("key"))
+			f.Sleep(3 * time.Second)
+			setTimes(100_000, 0)
+			isReplaced := false
+			f.store.Intercept = func(call backendtest.Call, execute func() error) error {
+				if call.Method == "get" && call.Partition.Class == backend.ClassIndex {
+					f.store.Intercept = nil
+					f.requireBatchStatuses([]*metadatarpc.Request{f.newPut("key", "new")}, metadatarpc.StatusOK)
+					setTimes(100_000, 50_000)
+					isReplaced = true
+				}
+				return execute()
+			}
+			if isBatched {
+				f.requireBatchStatuses([]*metadatarpc.Request{newLookup("key")}, metadatarpc.StatusOK)
+			} else {
+				f.requireStatus(metadatarpc.StatusOK, newLookup("key"))
+			}
+			require.True(t, isReplaced, "the owner has read nothing")
+		})
+	}
 }

@@ -21,7 +21,7 @@ func listCutoffMutants() []mutant {
 		newMutant(20, "a new version is dated by its request alone", "metadata/retention.go", "max(stamp, t.clusterMap.ClusterTime, o.Watcher.EstimateClusterTime())", "stamp").
 			setTest(ownerTests, "TestWriteFromBeforeTheCutoffIsNotCovered"),
 		newMutant(20, "a lookup reads the cutoffs after the entry", "metadata/dispatch.go", "checkHit(current, ", "checkHit(c.owner.Watcher.GetMap(), ").
-			setTest(ownerTests, "TestLookupDoesNotMissAVersionThatWasReplacedInTime"),
+			setTest("internal/metadata", "TestLookupAloneOrInABatchUsesTheCutoffsOfItsStart"),
 		newMutant(20, "a queued refresh applies after the cutoff", "metadata/maintenance.go", " || isCovered(t.clusterMap, entry.Bucket, entry.Key, &current.Object)", "").
 			setTest(ownerTests, "TestRefreshOutlivesTheCutoffOnlyIfItIsDecidedFirst"),
 		newMutant(20, "a refresh applies to a later version", "metadata/maintenance.go", "if !isSameVersion(current, entry) || !isRefreshable", "if !isRefreshable").
