@@ -22,7 +22,7 @@ var writeFixtures = flag.Bool("write-fixtures", false, "replace the fixtures of 
 const (
 	fixtureObjectCount = 20
 	// releasedFormatVersion is the newest format that can no longer change, and so must have fixtures.
-	releasedFormatVersion = 6
+	releasedFormatVersion = 7
 )
 
 func getFixturePath(version int, backend string) string {
@@ -36,13 +36,14 @@ func buildCreateRequest() s3client.Request {
 
 // writeFixture stores a killed cluster that has flushed runs, an unflushed log, sealed volumes and open ones.
 func writeFixture(t *testing.T, backend, path string) {
-	cluster := clustertest.Start(t, localcluster.Options{Backend: backend, Gateways: 1, MetadataServers: 2, StorageServers: 2,
+	cluster := clustertest.Start(t, localcluster.Options{Backend: backend, Gateways: 1, MetadataServers: 2, StorageServers: 3,
 		Configure: func(settings *config.Config) {
 			settings.Cluster.ShardCount, settings.Cluster.Secret = 4, "EXAMPLE-CLUSTER-SECRET-NOT-FOR-USE"
 			settings.S3.AccessKey, settings.S3.SecretKey, settings.Monitoring.Password = "EXAMPLEKEY", "EXAMPLE-S3-SECRET-NOT-FOR-USE", "EXAMPLE-PASSWORD-NOT-FOR-USE"
 		}})
 	client := cluster.NewClient("bucket")
 	keys := createObjects(t, client, fixtureObjectCount)
+	writeRegistry(t, cluster)
 	for _, name := range []string{"metadata-1", "storage-1"} {
 		require.NoError(t, cluster.FindProcess(name).Terminate(waitTimeout))
 		cluster.Restart(cluster.FindProcess(name))
@@ -71,7 +72,7 @@ func TestOpenFixtures(t *testing.T) {
 	require.NoError(t, err)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			requireFixtureContent(t, clustertest.Start(t, localcluster.Options{Directory: clustertest.UnpackCluster(t, path)}))
+			requireFixtureContent(t, clustertest.Start(t, localcluster.Options{Directory: clustertest.UnpackCluster(t, path)}), path)
 		})
 	}
 }
@@ -85,12 +86,12 @@ func TestRestoreFixtures(t *testing.T) {
 			cluster := clustertest.Create(t, localcluster.Options{Directory: clustertest.UnpackBackup(t, path)})
 			runCommand(t, cluster, "restore")
 			cluster.StartAll()
-			requireFixtureContent(t, cluster)
+			requireFixtureContent(t, cluster, path)
 		})
 	}
 }
 
-func requireFixtureContent(t *testing.T, cluster *clustertest.Cluster) {
+func requireFixtureContent(t *testing.T, cluster *clustertest.Cluster, path string) {
 	client := cluster.NewClient("bucket")
 	for index := 1; index < fixtureObjectCount; index++ {
 		requireObjects(t, client, fmt.Sprintf("object-%d", index))
@@ -99,5 +100,12 @@ func requireFixtureContent(t *testing.T, cluster *clustertest.Cluster) {
 	require.Equal(t, http.StatusOK, sendRequest(t, client, buildCreateRequest()).Status)
 	requireObjects(t, client, "manifest")
 	require.Contains(t, runCommand(t, cluster, "rule", "list"), "create-only")
-	requireTwoCopies(t, cluster, fixtureObjectCount)
+	objectCount, version := fixtureObjectCount, 0
+	_, err := fmt.Sscanf(filepath.Base(path), "format-%d-", &version)
+	require.NoError(t, err)
+	if version >= firstRegistryFormat {
+		requireRegistry(t, cluster)
+		objectCount++
+	}
+	requireTwoCopies(t, cluster, objectCount)
 }
