@@ -147,3 +147,8 @@ The simulator charges for messages and not for bytes, so the gain on real machin
 `TestClusterConvergesAfterRandomFaults` requires balance 10 s after its faults end, and fails in 2 of 400 seeds, none of which it runs. In both, a member was marked slow in the last seconds
 of the faults, and the shortest slow period is also 10 s. One of the two had been paused four times. The other had been paused once, 9 s earlier, while its peers restarted four times,
 which probably left too few members in the median.
+
+## The shortest period of slowness
+
+It was 10 s of cluster time, which advances in steps of 2 s. So a member that became slow just before its fault ended got no shards for up to 12 s afterwards, and `TestClusterConvergesAfterRandomFaults` failed in 3 of 500 seeds.
+With 6 s, the window of 8 s decides the first recovery, and none of the 500 failed. The periods after a relapse are unchanged.

@@ -22,9 +22,10 @@ const (
 	recoveredSecondCount = 1
 	recoveredPeerFactor  = 2
 
-	// minSlowPeriod is the shortest time for which a member stays slow. It doubles,
-	// up to maxSlowPeriodDoublings times, whenever the same incarnation is slow again.
-	minSlowPeriod          = 10 * time.Second
+	// A member stays slow for at least firstSlowPeriod, which is below the window, so that its pings alone decide. If the same
+	// incarnation is slow again, the period is baseSlowPeriod, doubled for each relapse up to maxSlowPeriodDoublings times.
+	firstSlowPeriod        = 6 * time.Second
+	baseSlowPeriod         = 10 * time.Second
 	maxSlowPeriodDoublings = 6
 
 	// A member is emptied only if the mean utilization of the others would stay below
@@ -88,7 +89,11 @@ func getTimelyLimit(medianRatio float64) float64 {
 }
 
 func (p slowMemberPolicy) hasRecovered(now clustermap.ClusterTime, member clustermap.Member, medianRatio float64) bool {
-	if !p.hasFullWindow || now < member.SlowChangedAt.Add(minSlowPeriod<<(max(1, member.SlowCount)-1)) {
+	period := firstSlowPeriod
+	if member.SlowCount > 1 {
+		period = baseSlowPeriod << (member.SlowCount - 1)
+	}
+	if !p.hasFullWindow || now < member.SlowChangedAt.Add(period) {
 		return false
 	}
 	summary := p.summaries[member.Incarnation]
