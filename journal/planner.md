@@ -85,3 +85,8 @@ The second row's last two changes had been 18 and 8 GB of 41 GB allocated, and a
 - Each flush stores all usage rows of its shard, which is the likely cause of the 0.5 MB/s that an idle owner with 25 shards and 20,000 volumes sends.
 - Each plan makes every metadata server read the backend.
 - Near a quota, each owner may still report every 5 ms. That now reaches the planner.
+
+## What the simulation found
+
+With early seals, the loss of the controller and one standby took 3.1 to 3.3 s among 100 processes. The other standby saw two silent members, and waited for their leases. A later candidate, which watched only the controller, won after 1.1 s,
+and then waited a whole lease for the standby. Letting the next two candidates watch all members once they suspect the controller only made a still later one win, after which it took 3.3 to 3.5 s. Now only the controller and its standbys act early: 2.0 to 2.3 s in six seeds.

@@ -38,8 +38,11 @@ type detector struct {
 	self         atomic.Uint64
 	wake         sched.Signal
 
-	mutex       sync.Mutex
-	table       *liveness.Table
+	mutex sync.Mutex
+	table *liveness.Table
+	// watchesAll is set for the controller and its standbys. Only they act early: another candidate would
+	// win before a standby that sees several failures, and then wait a whole lease for those.
+	watchesAll  bool
 	meter       utilizationMeter
 	utilization float64
 	requests    requestMeter
@@ -129,13 +132,16 @@ func (d *detector) startTick(current *clustermap.Map, isLeading bool) []*livenes
 	d.owner.VisitShardLoads(func(_ clustermap.ShardID, _ clustermap.Version, count uint64) { requestCount += count })
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.watchesAll = isLeading || isStandby
 	d.requests.recordSample(d.runtime.Now(), d.timing.GetCallTimeout(), requestCount)
 	if d.getBusyTime != nil {
 		d.utilization = d.meter.recordSample(d.runtime.Now(), d.getBusyTime())
 	}
 	records := d.table.StartTick(d.runtime.Now(), self, current, watched)
 	for _, record := range records {
-		d.confirmSilence(current, record)
+		if d.watchesAll {
+			d.confirmSilence(current, record)
+		}
 		d.startList(record)
 		d.startProbe(record)
 	}
@@ -148,7 +154,9 @@ func (d *detector) startStep(current *clustermap.Map, records []*liveness.Record
 	defer d.mutex.Unlock()
 	d.table.StartStep(d.runtime.Now())
 	for _, record := range records {
-		d.confirmSilence(current, record)
+		if d.watchesAll {
+			d.confirmSilence(current, record)
+		}
 		d.startProbe(record)
 	}
 }
