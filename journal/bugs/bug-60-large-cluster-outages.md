@@ -117,4 +117,4 @@ The time grows with the number of maps, 9 to 174. The slow starts that were insp
 **Cost.** When several servers are down, the restart of one is noticed within 1 s instead of 0.2 s. A relay to a server that restarts behind a cut link is found within 3.2 s instead of 1.6 s.
 A link that is cut by a firewall's resets cost 0.4 to 0.8 s, as against 0.3 to 0.7 s before. After a slow round, a gateway takes no sample of slow owners for up to 1 s.
 
-**The controller has since been split** ([planner.md](../planner.md)). In the simulator, the loss of the controller and ten owners among 1,000 processes costs 2.0 s. The simulator charges nothing for CPU, so the bug stays open until that size has run on separate machines.
+**The controller has since been split** ([planner.md](../planner.md)). In the simulator, the loss of the controller and ten owners among 1,000 processes costs 1.9 s. The simulator charges nothing for CPU, so the bug stays open until that size has run on separate machines.
