@@ -136,7 +136,8 @@ func collectBucketMetrics(sample *telemetry.Sample, usage *collector.Usage) {
 		return
 	}
 	for _, bucket := range usage.Buckets {
-		sample.AddGauge("bucket_objects", "Objects in the bucket. Only the planner reports the metrics of buckets.", float64(bucket.ObjectCount), "bucket", bucket.Name)
+		sample.AddGauge("bucket_objects", "Objects in the bucket. Only the planner reports the metrics of buckets.",
+			float64(bucket.ObjectCount), "bucket", bucket.Name)
 		sample.AddGauge("bucket_bytes", "Size of the bucket's objects.", float64(bucket.ObjectBytes), "bucket", bucket.Name)
 		sample.AddGauge("bucket_upload_bytes", "Size of the parts of the bucket's unfinished uploads.", float64(bucket.UploadBytes), "bucket", bucket.Name)
 		sample.AddGauge("bucket_cache_size_bytes", "Size above which the bucket's objects are evicted, or 0.", float64(bucket.Limits.CacheBytes), "bucket", bucket.Name)
