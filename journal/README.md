@@ -124,3 +124,4 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Tiers of tests, and lanes in CI](test-tiers.md)
 - [A schema for each type, in place of one digest](schemas.md)
 - [An independent check of client histories at format 7](history-check-format-7.md)
+- [An independent check of batched requests, the planner, three copies and jobs](history-check-batches-and-planner.md)

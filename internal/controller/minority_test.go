@@ -13,6 +13,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller"
 	"tenure/internal/object"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/backendmodel"
 	"tenure/internal/simulation/simulator"
@@ -140,6 +141,21 @@ func TestServerThatMostStorageServersCannotCallDeposesNoController(t *testing.T)
 			})
 		})
 	}
+}
+
+// Gateways ping only the first half of the arbiters, so the restarted server cannot tell that a gateway reaches its half.
+func TestRestartedServerWithLinksToHalfOfTheStorageServersEndsAnOutage(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runCluster(t, shape{metadataCount: 2, storageCount: 4, gatewayCount: 2}, func(c *cluster) {
+		leaveOnlyMemberThatAcceptsNoCalls(c)
+		c.cutLinks("metadata-1", "storage-0", "storage-1")
+		c.startMetadata("metadata-1")
+		if !c.WaitUntil(partitionLimit, startWrites(c)) {
+			violation = fmt.Errorf("some keys are unavailable %s after the start of metadata-1", partitionLimit)
+		}
+	})
+	knownissue.Check(t, 740, violation)
 }
 
 // Each side has a gateway that reports the other side's metadata server as unreachable.
