@@ -68,7 +68,7 @@ The price is time in a cluster with more than 48 metadata servers: a process tha
 
 Fourteen cores were available. Two attempts failed before any load: one with gateways started 50 at a time, at 800 processes, and one about 20 s after the cluster had formed. Both used all cores, and stayed so.
 In the second, backend servers timed out first. The kernel gives each of 1,000 runnable processes an equal share, and the three servers that hold the map need more than that. The third attempt gave the
-backend and metadata servers higher weights, and is in [docs/scale.md](../docs/scale.md#1000-processes-on-one-machine). What started the second collapse is unknown.
+backend and metadata servers higher weights, and is in [the figures](figures-on-separate-machines.md#1000-processes-on-one-machine). What started the second collapse is unknown.
 
 The kill that ends the third attempt cost 20 s, and its logs were not kept. We suspect the storm of dials below, on a machine with under three spare cores. We have not excluded the missing announcements to gateways,
 although at 300 processes, where those are missing too, the outage was 2.13 s before the changes and 2.15 s after.

@@ -70,3 +70,33 @@ time for 139 mutants on a busy machine. Running it also showed that one mutant h
 
 A wrong guess: simultaneous drains of every server all pass the command's check, which looked like a defect. The controller keeps drained
 servers in service while nothing can replace them, and the status says so, so the scenario requires that instead of a refusal.
+
+## Sizes of the searches
+
+`spec/check.sh full` stored these numbers of states, as last recorded before the fifth release.
+
+| Model | Rules | Largest bounds checked | States |
+|---|---|---|---|
+| `log.pml` | R4 to R7, R9, R10 | 4 batches, 3 in flight, 2 sealers | 22,438,950 |
+| `shard.pml` | R7, R8, R10, R11, R14 | 2 owners, 4 batches each, 3 runs, 2 decisions; or 3 owners with 2 batches each | 9,481,284 |
+| `identical.pml` | R31 | 1 completion, 4 changes of its part or key | 8,270 |
+| `content.pml` | R41 | 1 completion, 3 changes of its part | 1,156 |
+| `role.pml` | R30, R40 | 1 write, 4 changes of a role | 7,700 |
+| `map.pml` | R12, R13 | 4 candidates, 2 maps each | 3,180,180 |
+| `retention.pml` | R19 to R22 | 1 key, 5 writes, 4 steps of time | 5,563,944 |
+| `copies.pml` | R18, R39 | 1 volume, 1 record, 9 maps, 1 lost disk | 2,598,877 |
+| `quorum.pml` | R3, R25 | 3 replicas, 1 exclusion, and either 3 new boots, or 2 and a replaced process that keeps running | 62,706,857 |
+| `witness.pml` | R4, R9, R35 | 2 batches, 1 rollback, 1 change of the list, and either 3 log witnesses, or 2 and a wiped disk and 2 seals | 15,848,325 |
+| `rollback.pml` | R32 | 2 metadata servers, 1 write, and either 3 witnesses and 2 restarts of the backend, or 4 and 1 | 5,519,525 |
+| `move.pml` | R26 | 2 replica sets, 1 move, 2 lost disks | 12,902,443 |
+| `plan.pml` | R37 | 2 planners, 1 volume, 6 maps | 35,465,471 |
+| `pipeline.pml` | R34 | 4 writes, any number of copies and handoffs | 411,900 |
+
+The history checker had these rates.
+
+| One key, 200,000 operations, one core (`go test ./internal/tools/history -bench .`) | Operations/s |
+|---|---|
+| Create races and reads, 256 clients | 590,000 |
+| Replace-if-match chain, 256 clients | 690,000 |
+| All kinds of write, 8 clients | 360,000 |
+| All kinds of write, 16 clients | 37,000 |

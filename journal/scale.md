@@ -82,13 +82,13 @@ Every run used `tenure bench --phases` with `--retry errors`, so a `503 SlowDown
 | Run | Code | Core-hours | Result |
 |---|---|---|---|
 | Scripts and power loss, 14 machines | `32a45b5` | 1 | No loss. `verify` reported outages of 21 s: its own attempt timeout, on connections to gateways that had lost power. |
-| 10 gateways, 6 owners | `162ede4` | 14 | See docs/scale.md. It carried twice the load that we expected to be its limit. |
+| 10 gateways, 6 owners | `162ede4` | 14 | See [the figures](figures-on-separate-machines.md). It carried twice the load that we expected to be its limit. |
 | 40 gateways, 24 owners, first | `d6e5e16` | 185 | 205,000 writes/s with no failure, at a p50 / p99 of 80 / 200 ms. Longest request: kill 2.5 s, pause 3.6 s. At twice the load 199,600 writes/s, falling to 171,000 in the last 5 s. |
 | Variants on the same machines | `a9ecd83` | 50 | Below. |
-| 40 gateways, 24 owners, second | `ce7a543` | 238 | docs/scale.md. |
+| 40 gateways, 24 owners, second | `ce7a543` | 238 | [The figures](figures-on-separate-machines.md). |
 | `scripts/bench-overload` on 16 machines | `3745afd` | 55 | Below. |
-| 1,000 machines | `3cd2b03` | 440 | docs/scale.md, and below. |
-| Power loss, 14 machines | `889aa9e` | 1 | docs/scale.md. |
+| 1,000 machines | `3cd2b03` | 440 | [The figures](figures-on-separate-machines.md), and below. |
+| Power loss, 14 machines | `889aa9e` | 1 | [The figures](figures-on-separate-machines.md). |
 
 ## The tail at 205,000 writes/s
 
