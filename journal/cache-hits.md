@@ -58,5 +58,21 @@ A hit on an object that is already due is refreshed, but does not hold the cutof
 
 ## The cost of a mark
 
-[docs/scale.md](../docs/scale.md#hits-in-a-cache) has the figures. The CPU time of one cluster varies between runs by more than the 3% in question, so `FirstHit` runs two clusters side by side.
+The figures are [below](#figures). The CPU time of one cluster varies between runs by more than the 3% in question, so `FirstHit` runs two clusters side by side.
 The owner's added 4 to 6 µs is more than the microbenchmark's 1.2 µs. At 2,500 reads/s nothing is batched and a read costs 510 µs, so neither the share nor that time carries over to a saturated cluster, which was not compared.
+
+## Figures
+
+These were in the manual from `fca7ad09` until the fifth release.
+
+Each case ran three times, with a round trip of 4 ms and data on tmpfs. Two to four cases at a time saturated four pinned cores of a shared machine. [Benchmarking](../docs/benchmarking.md#space-and-caches) has the commands.
+
+| Case | Result | Bytes refreshed or relocated for each byte created |
+|---|---|---|
+| `Reuse`: a cache of 3,000 objects turns over in 40 s, and a tenth is read every 14 s; every 22 s | No miss; no miss | 0.09 to 0.38; 0.14 to 0.33 |
+| 80% is read every 0.6 s | No miss, and a peak of 1.05 to 1.14 times the size | 3.6 to 4.0 |
+| Every object is read | All writes succeed. The peak is 1.28 to 1.43 times the size, and 1.13 to 1.26 after the first minute | 3.2 to 3.6 |
+| `HitRatio -lookup-rate 4600`: Zipf reuse with 50,000 objects of 2 KiB; of 8 KiB | 56.3% to 56.4%; 56.4% to 56.5%. Exact LRU of that size has 55.3% | 0.27 to 0.28 |
+| `FirstHit -lookup-rate 2500 -round-trip 0 -object-bytes 2048`: every read leaves a mark, beside a cluster in which none does | 0.2% to 1.6% more CPU time for a read, of 505 to 518 µs at this low rate. The owner's part grows by 4 to 6 µs | |
+
+A repeated hit costs its owner 0.05 µs (`go test ./internal/metadata/collector -bench MarkObject`).

@@ -1,6 +1,6 @@
 # The figures of runs on separate machines
 
-These were in the manual until the fifth release. [scale.md](scale.md) names the commit of each run, and has what it taught.
+These were in the manual until the fifth release. [scale.md](scale.md) names the commit of each run, and has what it taught. The last two sections ran on one machine.
 
 **Every figure is from one run.** A cluster of 386 cores sustained 205,000 writes/s on a full cache through
 five faults and twice that load, with no failed request. Its p99 was about 200 ms. A cluster of 1,000 machines was not stable.
@@ -140,3 +140,5 @@ with a p99 of at most 25 ms. The runs alternate.
 | `6a2e6f6` | 56,000; 84,000; 98,000 | 63,000; 75,000; 103,000 |
 
 On another machine's four cores, the third release reached 218,000, 231,000 and 229,000, and `7a4c9e0` 211,000, 233,000 and 218,000.
+
+With 40 gateways, 6 metadata and 24 storage servers on 24 cores (`scripts/bench-fan-out 40/6/24`), 40,000 creates/s of 1 KiB cost 284, 283 and 293 µs each, at a p99 of 25 ms, in three runs of 5 s.
