@@ -11,7 +11,7 @@ Only the gateway refuses, and it judges by the time from admission to answer. Th
 load limits and no signal in their replies. [Peer health](peer-health.md) makes the work happen once, and docs/overload.md describes the result.
 
 Figures marked *model* come from `internal/platform/flow`'s tests (one FIFO server of 4,000 requests/s in virtual time), and *simulation* from the whole cluster with a CPU cost for each
-message. *Exploration* means one run of `scripts/bench-overload` for 12 to 15 s on eight reserved cores of a busy machine. docs/performance.md has the clean runs.
+message. *Exploration* means one run of `scripts/bench-overload` for 12 to 15 s on eight reserved cores of a busy machine. [figures-of-220fb29e.md](figures-of-220fb29e.md#overload) has the clean runs.
 
 ## Windows or credits
 
@@ -169,7 +169,7 @@ an upload releases its permit at its next read, and waits for the storage server
 
 ## Open: the matrix's misses
 
-docs/performance.md has the runs.
+[figures-of-220fb29e.md](figures-of-220fb29e.md#overload) has the runs.
 
 - **Refusals at 0.9 C** began 13 s into a run in the three that I examined, and with owners or the backend as the limit they continued. So the short probes overestimate C. Probes of 60 s were not run.
 - **The backend at 3 C** completes more than it answers within 1 s: admitted requests took 0.5–1.2 s. Its second and third runs had the pause of merges, and the first did not. In one run each of 2 C, the goodput was 0.93 C with the pause and 0.97 C without it, so real processes show no gain.

@@ -54,7 +54,7 @@ The last rows begin one second after the fault, and there every round needs the 
 
 The target was every figure within 10% of `7f9a478`. It is missed: the peak on four cores is 12 to 13% lower, the wide cluster's 7 to 25%, and the median at a light load is 2 ms higher.
 
-These runs precede the [pacing of batches](batch-pacing.md). [Performance](../docs/performance.md#the-current-release-beside-the-third) has longer ones with it.
+These runs precede the [pacing of batches](batch-pacing.md). [The figures of `220fb29e`](figures-of-220fb29e.md#the-current-release-beside-the-third) have longer ones with it.
 
 ## What each change gains by itself
 

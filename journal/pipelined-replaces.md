@@ -38,7 +38,7 @@ A connection counts as pipelining once input is waiting at the end of a replace.
 ## Measurements
 
 `ce2459d9` is before, and `80c8f9d2` after. `tenure up` ran on four cores with an empty store, and `tenure bench --workload manifests --keys 1` on others, for 3 to 4 s each.
-These are three alternating runs on an otherwise idle 32-core AMD EPYC virtual machine. [The manual](../docs/performance.md#one-key) has those with 128 KiB and the open loop.
+These are three alternating runs on an otherwise idle 32-core AMD EPYC virtual machine. [The figures of `220fb29e`](figures-of-220fb29e.md#one-key) have those with 128 KiB and the open loop.
 
 | 8 KiB | Before | After |
 |---|---|---|
