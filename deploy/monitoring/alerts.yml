@@ -51,7 +51,7 @@ groups:
         expr: max(tenure_map_volumes{state="open"}) == 0 or sum(tenure_storage_free_bytes > bool 0) < 2
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "No pair of storage servers accepts writes."}
+        annotations: {summary: "No volume accepts writes."}
       - alert: TenureRecordsLost
         expr: increase(tenure_storage_lost_records_total[1h]) > 0
         labels: {severity: critical}

@@ -51,7 +51,7 @@ type Options struct {
 	// History holds the longest acceptable outage and the least acceptable traffic.
 	History history.Options
 	// CheckCopies, if set, is called concurrently for each key that exists at the end. It returns an
-	// error unless the object has two intact copies on disk, which no S3 request can show.
+	// error unless the object has all of its copies intact on disk, which no S3 request can show.
 	CheckCopies func(bucket, key string) error
 	// ReadStatus, if set, shows the takeovers during the run. P1 is tested only with it and CheckCopies.
 	ReadStatus func() *admin.Status
