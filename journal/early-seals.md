@@ -54,7 +54,7 @@ The fault suite's overloads, which forbid any handoff, passed on that machine to
 | Checks for the loss of large packets | 27 |
 | Lease lists, fence gets and all headers | 12 |
 
-Two cycles took 2.5 to 2.8 s even without a fault. The takeover's 18 serial calls each waited behind the controller's own batches, on one connection. Now a batch takes another connection while puts take 50 to 750 ms, and the checks pause for 20 times their duration.
+Two cycles took 2.5 to 2.8 s even without a fault. The takeover's 18 serial calls each waited behind the controller's own batches, on one connection. Now a batch takes another connection while puts take 50 ms or more ([bug 790](bugs/bug-790-batches-block-the-liveness-lane.md) removed an upper limit of 750 ms), and the checks pause for 20 times their duration.
 These are three pairs of simultaneous runs on eight otherwise idle cores, without the upper limit of 750 ms. The two changes were not measured separately.
 
 | | Before | After |

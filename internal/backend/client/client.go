@@ -25,10 +25,10 @@ import (
 const (
 	// maxLivenessBytes is the size above which a put would delay the fence gets and probes behind it.
 	maxLivenessBytes = 32 << 10
-	// After a batch whose put has taken minSlowPutLatency, the next would do so at any size above maxPacketBytes.
-	// From maxSlowPutLatency, the lease needs the priority of rpc.LaneLiveness more than those calls do.
+	// For slowPutLifetime after a batch whose put has taken minSlowPutLatency, a batch would do so at any size above maxPacketBytes.
+	// It would also delay the empty batches that renew the lease, and the lists by which the server reports that it reaches the backend.
 	minSlowPutLatency = 50 * time.Millisecond
-	maxSlowPutLatency = 750 * time.Millisecond
+	slowPutLifetime   = 2 * time.Second
 	// maxPacketBytes is the size up to which the copy of a log batch costs no more than a probe, so a lost renewal is sent again within its lease.
 	maxPacketBytes = 1 << 10
 	// lineageTimeoutDivisor leaves a call the time to repeat a lost request for a lineage.
@@ -83,8 +83,8 @@ type Client struct {
 	publishObservations atomic.Pointer[func() bool]
 	// readEvidence is set by SetEvidenceReader.
 	readEvidence atomic.Pointer[EvidenceReader]
-	// isPutSlow is set if the latest put of a batch above maxPacketBytes has taken from minSlowPutLatency to maxSlowPutLatency.
-	isPutSlow atomic.Bool
+	// slowPutExpiry is the Runtime.Now until which batches above maxPacketBytes avoid rpc.LaneLiveness.
+	slowPutExpiry atomic.Int64
 
 	putCount, putBytes, getCount, listCount, deletedKeyCount, hedgeCount, failedCallCount atomic.Int64
 }
@@ -128,25 +128,24 @@ func (c *Client) Put(partition backend.Partition, key string, value []byte) erro
 	}
 	c.putCount.Add(1)
 	c.putBytes.Add(int64(len(value)))
+	startedAt := c.endpoint.Runtime.Now()
 	lane, isLargeBatch := rpc.LaneLiveness, partition.Class == backend.ClassLog && len(value) > maxPacketBytes
 	if partition.Class == backend.ClassIndex {
 		lane = rpc.LaneBackground
-	} else if len(value) > maxLivenessBytes || isLargeBatch && c.isPutSlow.Load() {
+	} else if len(value) > maxLivenessBytes || isLargeBatch && startedAt < time.Duration(c.slowPutExpiry.Load()) {
 		lane = rpc.LaneInteractive
 	}
 	request := &backendrpc.PutRequest{
 		Entry:      backendrpc.Entry{Key: encodedKey, Stamp: backendrpc.Stamp{Checksum: backendrpc.ComputeChecksum(value)}},
 		Attachment: rpc.Attachment{Data: buffer.Wrap(value)},
 	}
-	startedAt := c.endpoint.Runtime.Now()
 	err = c.writeVersion(&request.Entry.Stamp.Version, false, &quorumCall[backendrpc.PutRequest, backendrpc.WriteReply]{
 		method: backendrpc.Put, lane: lane, group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
 		verifiedBootIDs: &request.VerifiedBootIDs, getOrigin: getWriteOrigin, initialCount: backendrpc.ReplicaCount,
 		isBulky: partition.Class == backend.ClassIndex || isLargeBatch,
 	})
-	if isLargeBatch {
-		latency := c.endpoint.Runtime.Now() - startedAt
-		c.isPutSlow.Store(latency >= minSlowPutLatency && latency < maxSlowPutLatency)
+	if now := c.endpoint.Runtime.Now(); isLargeBatch && now-startedAt >= minSlowPutLatency {
+		c.slowPutExpiry.Store(int64(now + slowPutLifetime))
 	}
 	return err
 }

@@ -17,6 +17,10 @@ const (
 	efficientBatchCount = 128
 	// latencySampleCount is the number of calls over which their mean time is smoothed.
 	latencySampleCount = 8
+	// An early renewal is due once the puts of more than minSlowBytes have delayed the next renewal for slowIntervalCount times RenewalInterval.
+	minSlowBytes, slowIntervalCount = 4 << 10, 3
+	// maxEarlyRenewalBatches uncommitted batches stop early renewals, so a log whose large puts never finish loses its lease.
+	maxEarlyRenewalBatches = 10
 )
 
 func (l *Log) requireOpenBatch() {
@@ -56,6 +60,11 @@ func (l *Log) waitForPacer() {
 
 func (l *Log) writeBatch() {
 	l.waitForPacer()
+	l.prepareBatch()()
+}
+
+// prepareBatch closes the open batch, which putCount must include, and returns the function that puts it.
+func (l *Log) prepareBatch() (putBatch func()) {
 	var selection *logwitness.Selection
 	if l.options.LogWitnesses != nil {
 		selection = l.options.LogWitnesses.SelectWitnesses(l.partition)
@@ -70,9 +79,11 @@ func (l *Log) writeBatch() {
 	if copyRequest != nil {
 		copyLateTime += l.sendCopy(closed, selection, copyRequest, value)
 	}
-	if l.retryUntilStopped("put log batch", func() error { return l.store.Put(l.partition, key, value) }) &&
-		l.markWritten(closed, l.runtime.Now()-startTime, copyLateTime) {
-		l.runRounds()
+	return func() {
+		if l.retryUntilStopped("put log batch", func() error { return l.store.Put(l.partition, key, value) }) &&
+			l.markWritten(closed, batchHeader.Sequence, l.runtime.Now()-startTime, copyLateTime) {
+			l.runRounds()
+		}
 	}
 }
 
@@ -103,11 +114,14 @@ func (l *Log) closeOpenBatch(selection *logwitness.Selection) (*pendingBatch, *h
 }
 
 // markWritten records a successful put, and reports whether the caller must call runRounds.
-func (l *Log) markWritten(written *pendingBatch, latency, copyLateTime time.Duration) bool {
+func (l *Log) markWritten(written *pendingBatch, sequence uint64, latency, copyLateTime time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.putLatency += (latency - l.putLatency) / latencySampleCount
 	written.written, written.copyLateTime = true, copyLateTime
+	if sequence > l.highestWritten {
+		l.highestWritten, l.renewalTime = sequence, l.runtime.Now()
+	}
 	l.putCount--
 	l.pacer.RecordEnd(latency, len(written.waiters)+len(l.getOpenBatch().waiters))
 	for _, next := range l.pending[l.writtenPrefix-l.released:] {
@@ -210,5 +224,27 @@ func (l *Log) startRenewal() {
 		}
 		previousSequence, l.dueSequence = l.committed, l.writtenPrefix
 		l.startChecker()
+		l.startEarlyRenewal()
 	})
+}
+
+// startEarlyRenewal keeps the lease while large batches share a slow link with flushes and merges. It requires l.mutex.
+func (l *Log) startEarlyRenewal() {
+	isDue := l.pendingBytes-len(l.getOpenBatch().records) > minSlowBytes && l.runtime.Now()-l.renewalTime >= slowIntervalCount*l.options.RenewalInterval
+	if !isDue || l.isRenewalPending || l.writerStarting || l.getOpenSequence()-l.committed-1 >= maxEarlyRenewalBatches {
+		return
+	}
+	l.isRenewalPending, l.writerStarting = true, true
+	l.putCount += 2
+	l.runtime.GoOnLoop(l.writeEarlyRenewal)
+}
+
+// writeEarlyRenewal puts the open batch, whose decisions already have its sequence, and then an empty one, which waits for no large put.
+func (l *Log) writeEarlyRenewal() {
+	putOpenBatch, putEmptyBatch := l.prepareBatch(), l.prepareBatch()
+	l.runtime.GoOnLoop(putOpenBatch)
+	putEmptyBatch()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isRenewalPending = false
 }

@@ -110,6 +110,11 @@ type Log struct {
 	spare *pendingBatch
 	// unchecked holds the waiters that need only a fence get that has not yet started.
 	unchecked []Waiter
+	// highestWritten is the highest batch that has been put, at renewalTime. Observers of the lease see only that one.
+	highestWritten uint64
+	renewalTime    time.Duration
+	// isRenewalPending is set while a task is in writeEarlyRenewal.
+	isRenewalPending bool
 	// dueSequence is the last batch that the lease needs committed, although it may not be released.
 	dueSequence uint64
 	protection  protection
