@@ -148,8 +148,8 @@ func (f *scaleFixture) waitForRepair(lost *node) {
 }
 
 // TestTargetClusterRepairsWithoutAnElectionAndSurvivesElevenLosses has the shape for 30 billion objects, and their volumes.
+// It runs alone: beside the other tests, the live heap exceeds the memory limit of TestMain, and the garbage collector never rests.
 func TestTargetClusterRepairsWithoutAnElectionAndSurvivesElevenLosses(t *testing.T) {
-	t.Parallel()
 	scenario := Scenario{
 		BackendModel: backend.ModelOrdered, Options: role.GetDefaultOptions(),
 		GatewayCount: *processCount * 36 / 100, MetadataCount: *processCount * 15 / 100,
