@@ -88,6 +88,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Placing a machine's nodes on its cores](core-placement.md)
 - [Pacing: batches at low and high load](pacing.md)
 - [The tail of create latency](tail-latency.md)
+- [The tail at 10 million objects](tail-at-ten-million.md)
 - [What delays requests in a full cache](refresh-bursts.md)
 - [The transport between nodes](transport.md)
 - [The cost of TLS between nodes](node-tls.md)
