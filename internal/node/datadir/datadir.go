@@ -19,7 +19,7 @@ import (
 )
 
 // FormatVersion is the newest layout of a data directory that this program can open.
-const FormatVersion = 7
+const FormatVersion = 8
 
 const (
 	identityFileName = "identity.json"

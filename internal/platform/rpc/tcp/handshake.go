@@ -14,7 +14,7 @@ import (
 )
 
 // ProtocolVersion covers the frames and every message. Nodes with different versions refuse each other.
-const ProtocolVersion = 10
+const ProtocolVersion = 11
 
 const (
 	magic = "TENURE"
