@@ -23,6 +23,7 @@ var layers = [][]string{
 	{"cluster"},
 	{"object"},
 	{"storage"},
+	{"archive"},
 	{"metadata"},
 	{"controller"},
 	{"gateway"},

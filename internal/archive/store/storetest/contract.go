@@ -1,0 +1,54 @@
+package storetest
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/archive/store"
+)
+
+// CheckContract tests an empty store against the documentation of store.Store.
+func CheckContract(t *testing.T, tested store.Store) {
+	names := []string{"a-b", "a/b/c", "a/d", "a0", "b/e"}
+	for _, name := range names {
+		require.NoError(t, tested.Put(name, []byte("first")))
+		require.NoError(t, tested.Put(name, []byte("0123"), nil, []byte("456789")))
+	}
+	for _, read := range []struct {
+		offset, length int64
+		expected       string
+	}{{0, 0, "0123456789"}, {7, 0, "789"}, {2, 3, "234"}, {9, 1, "9"}} {
+		data, err := tested.Get("a/d", read.offset, read.length)
+		require.NoError(t, err)
+		require.Equal(t, read.expected, string(data))
+	}
+	for _, offset := range []int64{9, 10, 100} {
+		_, err := tested.Get("a/d", offset, 2)
+		require.ErrorIs(t, err, store.ErrTruncated)
+		require.ErrorContains(t, err, "a/d")
+	}
+	_, err := tested.Get("c/absent", 0, 0)
+	require.ErrorIs(t, err, store.ErrNotFound)
+	require.ErrorContains(t, err, "c/absent")
+	for _, name := range []string{"", "../outside", "/absolute", "a//b", "a/.hidden"} {
+		require.ErrorContains(t, tested.Put(name), "not a valid name")
+	}
+
+	listNames := func(prefix, after string, limit int) (listed []string) {
+		files, err := tested.List(prefix, after, limit)
+		require.NoError(t, err)
+		for _, file := range files {
+			require.EqualValues(t, 10, file.SizeBytes)
+			listed = append(listed, file.Name)
+		}
+		return listed
+	}
+	require.Equal(t, names, listNames("", "", 100))
+	require.Equal(t, names[:2], listNames("", "", 2))
+	require.Equal(t, names[2:4], listNames("a", "a/b/c", 100))
+	require.Equal(t, names[1:3], listNames("a/", "", 100))
+	require.Empty(t, listNames("c/", "", 100))
+	require.NoError(t, tested.Delete("a/b/c", "c/absent", "a0"))
+	require.Equal(t, []string{"a-b", "a/d", "b/e"}, listNames("", "", 100))
+}
