@@ -55,6 +55,7 @@ The number of shards is fixed at the first start, so state the size that you pla
 	command.MarkFlagsMutuallyExclusive("shard-count", "planned-writes")
 	flags.StringVar(&options.layout.DataDirectory, "data-dir", "/var/lib/tenure", "parent of the nodes' data directories")
 	flags.IntVar(&options.layout.S3Port, "s3-port", 9000, "S3 port of a host's first gateway")
+	flags.IntVar(&options.layout.GRPCPort, "grpc-port", 0, "port of a host's first gateway for Bazel's cache over gRPC, such as 9092 (default none)")
 	flags.IntVar(&options.layout.BasePort, "base-port", 7000, "first of the 400 ports for calls between nodes and for monitoring")
 	flags.BoolVar(&options.useTLS, "tls", false, "use mutual TLS between nodes (default true, unless every host is a loopback address)")
 	flags.BoolVar(&settings.Monitoring.Pprof, "pprof", false, "serve pprof on every node")

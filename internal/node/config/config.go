@@ -136,6 +136,7 @@ type Node struct {
 	ListenAddress     string `toml:"listen_address,omitempty"`
 	MonitoringAddress string `toml:"monitoring_address,omitempty"`
 	S3Address         string `toml:"s3_address,omitempty"`
+	GRPCAddress       string `toml:"grpc_address,omitempty"`
 	DataDirectory     string `toml:"data_dir,omitempty"`
 	// DiskQuota, if set, limits the data of a storage or backend server.
 	DiskQuota ByteSize `toml:"disk_quota,omitempty"`

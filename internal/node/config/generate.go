@@ -48,6 +48,8 @@ type Layout struct {
 	Hosts map[Role][]string
 	// S3Port is the port of a host's first gateway.
 	S3Port int
+	// GRPCPort is its counterpart for Bazel's cache protocol, or 0 for none.
+	GRPCPort int
 	// BasePort is the start of the ports between nodes: each role has a block of
 	// 100, in the order of GetRoles, whose upper half holds the monitoring ports.
 	BasePort int
@@ -74,6 +76,9 @@ func (l Layout) BuildNodes() []Node {
 			}
 			if role == RoleGateway {
 				node.S3Address = JoinAddress(host, l.S3Port+nodeCounts[host])
+			}
+			if role == RoleGateway && l.GRPCPort != 0 {
+				node.GRPCAddress = JoinAddress(host, l.GRPCPort+nodeCounts[host])
 			}
 			if role.IsStateful() {
 				node.DataDirectory = filepath.Join(l.DataDirectory, node.Name)

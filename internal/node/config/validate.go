@@ -145,7 +145,10 @@ func (v *validator) checkNodes(nodes []Node) {
 		if v.require(isValidAddress(node.Address, false), prefix+"address", `%q is invalid; use the HOST:PORT that other nodes connect to, such as "10.0.0.1:7100"`, node.Address) {
 			requireUnique("address", "address", node.Address)
 		}
-		for _, entry := range [][2]string{{"listen_address", node.GetListenAddress()}, {"monitoring_address", node.MonitoringAddress}, {"s3_address", node.S3Address}} {
+		for _, entry := range [][2]string{
+			{"listen_address", node.GetListenAddress()}, {"monitoring_address", node.MonitoringAddress},
+			{"s3_address", node.S3Address}, {"grpc_address", node.GRPCAddress},
+		} {
 			key, address := entry[0], entry[1]
 			if key == "listen_address" && node.ListenAddress == "" {
 				users["socket "+node.Host+"\x00"+address] = node.Name
@@ -154,6 +157,7 @@ func (v *validator) checkNodes(nodes []Node) {
 			}
 		}
 		v.require((node.Role == RoleGateway) == (node.S3Address != ""), prefix+"s3_address", "set it for every gateway and for no other role; node %q has role %q", node.Name, node.Role)
+		v.require(node.Role == RoleGateway || node.GRPCAddress == "", prefix+"grpc_address", "applies only to gateways; remove it from node %q", node.Name)
 		v.require(node.DataDirectory != "" || !node.Role.IsStateful(), prefix+"data_dir", "is missing; set it to a directory that only node %q uses", node.Name)
 		v.requirePath(prefix+"data_dir", node.DataDirectory)
 		if node.DiskQuota != "" && v.require(node.Role.IsStateful(), prefix+"disk_quota", "applies only to storage and backend nodes; remove it from node %q", node.Name) {
