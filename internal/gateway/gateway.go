@@ -110,6 +110,7 @@ type Gateway struct {
 	pendingWrites  prefetch.Pool[pendingWrite]
 	pendingLookups prefetch.Pool[pendingLookup]
 	readerID       metadatarpc.ReaderID
+	putHistograms  putHistograms
 }
 
 // New returns a Gateway.

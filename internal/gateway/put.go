@@ -103,6 +103,7 @@ func (write *pendingWrite) commitInTask() {
 
 func (write *pendingWrite) finishPut(outcome metadatarpc.Outcome, err error) {
 	receiver := write.receiver
+	write.gateway.recordPutTiming(write)
 	write.gateway.recycleWrite(write)
 	receiver.HandleResult(outcome.Result, err)
 }

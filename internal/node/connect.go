@@ -45,6 +45,7 @@ func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (co
 	transportOptions := tcp.GetDefaultOptions()
 	transportOptions.ClusterID, transportOptions.NodeName = settings.Cluster.ID, self.Name
 	transportOptions.ConfiguredPeers = listConfiguredPeers(settings, self)
+	transportOptions.TimedMethods = timedMethods
 	transportOptions.Secret = []byte(settings.Cluster.Secret)
 	transportOptions.MaxTotalQueuedBytes = min(transportOptions.MaxTotalQueuedBytes, readMemoryLimit()/sendQueueShareDivisor)
 	if transportOptions.TLS, err = settings.TLS.NewConfig(); err != nil {

@@ -15,6 +15,7 @@ import (
 
 func (p *process) collectCommonMetrics(sample *telemetry.Sample) {
 	sample.AddGauge("node_info", "Identity of the node.", 1, "cluster", p.settings.Cluster.ID, "node", p.self.Name, "role", string(p.self.Role), "version", p.arguments.Version)
+	p.collectCallTimings(sample)
 	transport := p.Transport.GetStatistics()
 	sample.AddGauge("rpc_connections", "Open connections to and from other nodes and administration commands.", float64(transport.OpenConnections))
 	sample.AddCounter("rpc_sent_frames_total", "Requests and replies sent to other nodes.", float64(transport.FramesSent))
@@ -62,6 +63,7 @@ func (g *gatewayService) collectMetrics(sample *telemetry.Sample) {
 
 	routing := g.Store.GetStatistics()
 	collectRefusalMetrics(sample, routing)
+	collectPutTiming(sample, g.Store.GetPutTiming())
 	collectLookupMetrics(sample, g.Watcher.GetMap(), g.Store.GetLookupCounts())
 	sample.AddGauge("gateway_stall_seconds", "Longest time for which requests have waited for other servers without progress, in the last 10 s.", g.traffic.findLongestStall().Duration.Seconds())
 	sample.AddGauge("gateway_held_requests", "Requests that are being repeated because no owner has served them yet.", float64(routing.HeldRequests))

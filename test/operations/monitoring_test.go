@@ -58,6 +58,11 @@ func checkMetrics(t *testing.T, cluster *clustertest.Cluster) {
 		require.Empty(t, problems, process.Name)
 		exported += body
 	}
+	for _, method := range []string{"storage.append", "metadata.execute_batch", "backend.put", "backend.get", "logwitness.append"} {
+		for _, side := range []string{"call", "handling"} {
+			assert.Regexp(t, `tenure_rpc_`+side+`_duration_seconds_count\{lane="\w+",method="`+method+`"\} [1-9]`, exported)
+		}
+	}
 	manual, alerts := readRepositoryFile(t, "docs/monitoring.md"), readRepositoryFile(t, "deploy/monitoring/alerts.yml")
 	queries := alerts + readRepositoryFile(t, "deploy/monitoring/dashboard.json")
 	for _, name := range regexp.MustCompile(`\btenure_\w+|\bprocess_\w+_(total|bytes)\b`).FindAllString(queries+manual, -1) {

@@ -60,10 +60,11 @@ type Method[Request, Reply any] struct {
 // NewMethod declares a method. name is part of the wire format.
 func NewMethod[Request, Reply any](name string, lane Lane) Method[Request, Reply] {
 	_, _ = any(new(Request)).(codec), any(new(Reply)).(codec) // Panics at start-up if a codec is missing.
-	return Method[Request, Reply]{name: name, id: computeMethodID(name), lane: lane}
+	return Method[Request, Reply]{name: name, id: ComputeMethodID(name), lane: lane}
 }
 
-func computeMethodID(name string) MethodID { return MethodID(crc32.ChecksumIEEE([]byte(name))) }
+// ComputeMethodID returns the ID of the method with name.
+func ComputeMethodID(name string) MethodID { return MethodID(crc32.ChecksumIEEE([]byte(name))) }
 
 // GetID returns the ID of the method on the wire.
 func (m Method[Request, Reply]) GetID() MethodID { return m.id }

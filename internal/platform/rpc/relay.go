@@ -13,8 +13,8 @@ import (
 
 // The two methods differ only in that a relay that owes the answer to a probe is not probed for it.
 var (
-	relayCallID  = computeMethodID("rpc.relay_call")
-	relayProbeID = computeMethodID("rpc.relay_probe")
+	relayCallID  = ComputeMethodID("rpc.relay_call")
+	relayProbeID = ComputeMethodID("rpc.relay_probe")
 )
 
 func isProbe(method MethodID) bool {

@@ -107,7 +107,7 @@ func (c *clientConnection) startCall(call *rpc.Call) (open bool, err error) {
 	if c.isFullLocked(c.peer.lane == rpc.LaneLiveness) {
 		return true, rpc.ErrOverloaded
 	}
-	started := pendingCall{id: c.pending.getNextID(), deadline: deadline, sentDeadline: deadline, method: call.Method, done: call.Done}
+	started := pendingCall{id: c.pending.getNextID(), startTime: now, deadline: deadline, sentDeadline: deadline, method: call.Method, done: call.Done}
 	if call.OnProgress != nil {
 		started.progress = &callProgress{report: call.OnProgress, timeout: deadline - now, maxDeadline: deadline + rpc.MaxTransitTime}
 		if call.Attachment != nil {
@@ -245,6 +245,9 @@ func (c *clientConnection) handleFrame(reply frame) error {
 		return nil
 	}
 	c.peer.health.RecordEnd(call.method, c.peer.lane, nil)
+	if histograms := c.transport.timings.findHistograms(call.method, c.peer.lane); histograms != nil {
+		histograms.sent.Record(c.transport.getTime() - call.startTime)
+	}
 	if reply.tag == tagError {
 		call.done(nil, nil, decodeError(reply.message))
 	} else {

@@ -12,10 +12,10 @@ const slotBits = 24
 
 type pendingCall struct {
 	// id is 0 in a free slot.
-	id       uint64
-	deadline time.Duration
-	method   rpc.MethodID
-	done     func(message []byte, attachment *buffer.Buffer, err error)
+	id                  uint64
+	startTime, deadline time.Duration
+	method              rpc.MethodID
+	done                func(message []byte, attachment *buffer.Buffer, err error)
 	// sentDeadline is the deadline that the peer knows. It differs from deadline only if progress is set.
 	sentDeadline time.Duration
 	progress     *callProgress

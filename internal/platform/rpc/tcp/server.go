@@ -32,9 +32,10 @@ type serverConnection struct {
 	sendQueue
 	// refusalBytes counts the bytes queued since the queue was last below its limit.
 	refusalBytes int
-	// freeResponders and clock belong to the reader.
+	// freeResponders, clock and lane belong to the reader.
 	freeResponders []responder
 	clock          remoteClock
+	lane           rpc.Lane
 }
 
 // serveConnection does not wait. It gives accepted to the serving loop that has the fewest connections.
@@ -91,7 +92,8 @@ func (c *serverConnection) handleFrame(request frame) error {
 	if request.tag == tagClock {
 		isFirst := !c.clock.isKnown
 		if c.clock.recordFrame(request.time, now); isFirst {
-			return c.configureLane(rpc.Lane(request.callID))
+			c.lane = rpc.Lane(request.callID)
+			return c.configureLane(c.lane)
 		}
 		return nil
 	}
@@ -102,6 +104,7 @@ func (c *serverConnection) handleFrame(request frame) error {
 	reply := &c.freeResponders[0]
 	c.freeResponders = c.freeResponders[1:]
 	*reply = responder{connection: c, callID: request.callID, deadline: c.clock.convertDeadline(request.time, now)}
+	reply.arrivalTime, reply.histograms = now, c.transport.timings.findHistograms(rpc.MethodID(request.tag), c.lane)
 
 	handler, found := (*c.transport.handlers.Load())[rpc.MethodID(request.tag)]
 	c.mutex.Lock()
@@ -127,6 +130,9 @@ type responder struct {
 	connection *serverConnection
 	callID     uint64
 	deadline   time.Duration
+	// histograms is nil unless the method is timed.
+	histograms  *callHistograms
+	arrivalTime time.Duration
 }
 
 // GetDeadline implements rpc.Responder.
@@ -134,6 +140,9 @@ func (r *responder) GetDeadline() time.Duration { return r.deadline }
 
 // Respond implements rpc.Responder.
 func (r *responder) Respond(message msgp.Marshaler, attachment *buffer.Buffer, err error) {
+	if r.histograms != nil {
+		r.histograms.handled.Record(r.connection.transport.getTime() - r.arrivalTime)
+	}
 	c := r.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

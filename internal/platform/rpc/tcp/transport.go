@@ -71,6 +71,8 @@ type Options struct {
 	ServingLoopCount int
 	// ReceivesIntoHugePages saves a copy before a direct write of a request's large attachment. Handlers must release every attachment.
 	ReceivesIntoHugePages bool
+	// TimedMethods names the methods that ListCallTimings describes.
+	TimedMethods []string
 }
 
 // GetDefaultOptions returns Options that lack only ClusterID, NodeName and Secret.
@@ -144,6 +146,7 @@ type Transport struct {
 	resolver       resolver
 	warnings       logging.Limiter
 	counters       counters
+	timings        timingTable
 }
 
 var errClosed = fmt.Errorf("%w: the transport is closed", rpc.ErrDisconnected)
@@ -154,7 +157,7 @@ func New(loops *eventloop.Pool, options Options, logger *slog.Logger) *Transport
 		panic("tcp: Options.Secret is empty")
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	transport := &Transport{options: options, loops: loops, logger: logger, ctx: ctx, cancel: cancel}
+	transport := &Transport{options: options, loops: loops, logger: logger, ctx: ctx, cancel: cancel, timings: newTimingTable(options.TimedMethods)}
 	transport.handlers.Store(&map[rpc.MethodID]rpc.Handler{})
 	transport.dialLimiter = rate.NewLimiter(rate.Every(options.DialInterval), dialBurstCount)
 	transport.resolver.lookUpHost = net.DefaultResolver.LookupHost
