@@ -57,7 +57,7 @@ build-race:
 	CGO_ENABLED=1 go build -race -buildvcs=false -o bin/race/tenure ./cmd/tenure
 
 test-clients: $(CLIENT_TOOLS)/installed $(HTTP_CLIENT_TOOLS)/installed $(BUILD_TOOLS)/installed ## Run the tools of docs/clients.md (needs micromamba, cc, curl and haproxy)
-	$(CLIENT_TOOLS)/tools/bin/mypy --strict --ignore-missing-imports --cache-dir=/dev/null test/clients/testdata scripts/*.py
+	$(CLIENT_TOOLS)/tools/bin/mypy --strict --ignore-missing-imports --cache-dir=/dev/null test/clients/testdata scripts/*.py scripts/deploy/*.py
 	PATH="$(CLIENT_TOOLS)/tools/bin:$(CLIENT_TOOLS)/aws/bin:$(HTTP_CLIENT_TOOLS)/tools/bin:$(HTTP_CLIENT_TOOLS)/gradle/bin:$(BUILD_TOOL_PATH):$$PATH:/usr/sbin" \
 		go test $(TEST_PARALLELISM) ./test/clients -count=1 -clients
 

@@ -143,3 +143,11 @@ Two reports of wrong answers were the checker's. A cache of 256 MiB turns over i
 The checker now applies the minimum age there too.
 
 In the fault suite, the first bottleneck limited each link to an owner. With one owner left, the prober and the verifier then needed more than an equal share themselves, and were rightly refused. The limit now covers all links of a sender.
+
+# With the planner, log witnesses and early seals
+
+**The question, written before the run:** do 40 gateways and 24 owners hold 200,000 writes/s of 8 KiB and 60,000 reads/s with real syncs and links, with 200 million objects stored, eviction and the default `retry_window`?
+Where does the time go, and what gives way first under more load, a hot manifest, real sizes, a repair and a paused controller?
+
+One machine cannot answer that: the objects need 3.5 TB, their copies 3.3 GB/s, and loopback has no queues. The smallest cluster that stores them has about 150 storage hosts.
+A tenth of it runs first, only to check the scripts and to size the roles.
