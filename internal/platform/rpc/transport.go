@@ -47,6 +47,9 @@ type Peer struct {
 	Address string
 }
 
+// AnyNodeName is the Peer.Name with which a process that knows only an address calls any node of its cluster. No node can have it.
+const AnyNodeName = "*"
+
 func (p Peer) String() string { return p.Name + " at " + p.Address }
 
 // Call is one untyped request.

@@ -97,6 +97,8 @@ func exchangeProofs(connection io.ReadWriter, secret []byte, local side, expecte
 		return fmt.Errorf("%w: the peer has a different cluster.secret", ErrRejected)
 	case found.nodeName == expected.nodeName:
 		return nil
+	case found.nodeName == rpc.AnyNodeName || expected.nodeName == rpc.AnyNodeName:
+		return nil
 	case local == sideClient:
 		return fmt.Errorf("%w: %w: %q answers in place of %q", ErrRejected, rpc.ErrWrongNode, found.nodeName, expected.nodeName)
 	default:
