@@ -21,6 +21,7 @@ var writeSchemas = flag.Bool("write-schemas", false, "record the schemas of the 
 
 // storedTypes names the types that a server writes to a disk or to the backend by themselves. The types of their fields are stored through them.
 var storedTypes = []string{
+	"archive.Header", "archive.Point", "archive.block", "archive.fileList",
 	"backendrpc.Layout", "backendrpc.Lineage", "backendrpc.Membership", "backendrpc.ScrubPosition",
 	"clustermap.Map", "clustermap.Delta", "clustermap.Deltas",
 	"collector.storedMarks",

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tinylib/msgp/msgp"
 
+	"tenure/internal/archive"
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cluster/clustermap"
@@ -59,6 +60,7 @@ var lengthLimits = map[string]int{
 // listMessages returns the types that are tested directly. The types of their fields are tested through them.
 func listMessages() []codec {
 	return []codec{
+		&archive.Header{}, &archive.Point{}, &archive.Entry{}, &archive.FileUse{},
 		&object.Object{}, &object.Upload{}, &object.Part{}, &object.WriteResult{},
 		&metadatarpc.Batch{}, &metadatarpc.BatchReply{}, &metadatarpc.Request{}, &metadatarpc.Reply{}, &metadatarpc.Entry{}, &metadatarpc.Statistics{},
 		&clustermap.Map{}, &clustermap.Delta{}, &clustermap.OwnerReport{},

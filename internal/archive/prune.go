@@ -1,0 +1,84 @@
+package archive
+
+import (
+	"errors"
+	"slices"
+
+	"tenure/internal/archive/store"
+	"tenure/internal/cluster/clustermap"
+)
+
+const deleteBatchSize = 1000
+
+var errEndOfList = errors.New("the remaining files are newer")
+
+// Prune deletes the restore points that a later one replaced before keepFrom, and the files that only those need (R49). It returns the count of those files.
+//
+// A round refers only to its own files and to those of the round before it. So every file up to the round of the oldest kept point
+// is needed by that point or by no later one, whichever rounds other processes run or prune meanwhile.
+func Prune(target store.Store, keepFrom clustermap.ClusterTime) (deletedCount int, err error) {
+	ids, err := ListPoints(target)
+	if err != nil || len(ids) == 0 {
+		return 0, err
+	}
+	// The oldest kept point is the state at keepFrom.
+	keptIndex := 0
+	for keptIndex+1 < len(ids) && ids[keptIndex+1].ClusterTime <= keepFrom {
+		keptIndex++
+	}
+	oldest, _, err := ReadPoint(target, ids[keptIndex])
+	if err != nil {
+		return 0, err
+	}
+	needed, err := ListFiles(target, oldest)
+	if err != nil {
+		return 0, err
+	}
+	// The points go first, so that none that is listed lacks a file.
+	for expired := range slices.Chunk(ids[:keptIndex], deleteBatchSize) {
+		names := make([]string, len(expired))
+		for index, id := range expired {
+			names[index] = id.GetName()
+		}
+		if err := target.Delete(names...); err != nil {
+			return 0, err
+		}
+	}
+	for _, kind := range []FileKind{FilePack, FileRuns, FileHead} {
+		count, err := deleteFiles(target, kind, oldest.Round, needed)
+		if deletedCount += count; err != nil {
+			return deletedCount, err
+		}
+	}
+	return deletedCount, nil
+}
+
+// deleteFiles deletes the files of kind from the rounds before endRound, unless they are needed.
+func deleteFiles(target store.Store, kind FileKind, endRound clustermap.Version, needed map[FileID]int64) (deletedCount int, err error) {
+	var names []string
+	deleteNames := func() error {
+		deleted := names
+		if names = nil; len(deleted) == 0 {
+			return nil
+		}
+		deletedCount += len(deleted)
+		return target.Delete(deleted...)
+	}
+	err = store.VisitFiles(target, filePrefixes[kind], func(file store.File) error {
+		id, isValid := parseFileName(kind, file.Name)
+		if isValid && id.Round >= endRound {
+			return errEndOfList
+		}
+		if _, isNeeded := needed[id]; isValid && !isNeeded {
+			names = append(names, file.Name)
+		}
+		if len(names) < deleteBatchSize {
+			return nil
+		}
+		return deleteNames()
+	})
+	if err == nil || errors.Is(err, errEndOfList) {
+		err = deleteNames()
+	}
+	return deletedCount, err
+}
