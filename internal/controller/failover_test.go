@@ -43,6 +43,25 @@ func TestStoppedMemberIsReplacedBeforeItsLeaseExpires(t *testing.T) {
 	}
 }
 
+func TestLostHostIsReplacedBeforeItsLeaseExpiresAfterLateAnswers(t *testing.T) {
+	t.Parallel()
+	runForEachVictim(t, func(c *cluster, victim string) {
+		const delay = 300 * time.Millisecond
+		require.Less(c.t, c.runWithClients(func() {
+			for _, name := range c.listAddresses("metadata") {
+				c.metadata[name].Pause()
+				c.Sleep(delay)
+				c.metadata[name].Resume()
+			}
+			c.Sleep(time.Second)
+			c.metadata[victim].LosePower()
+			c.waitUntilBalanced(earlySealLimit, 2)
+		}), earlySealLimit)
+		require.Equal(c.t, 1, c.countSeals())
+		c.verifyWrittenObjects()
+	})
+}
+
 // In each case, a member with clients is silent for long enough for an early seal.
 func TestOnlyASuddenSilenceOfOneMemberIsSealedEarly(t *testing.T) {
 	t.Parallel()

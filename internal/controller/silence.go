@@ -12,19 +12,37 @@ import (
 // maxSilenceArbiterCount exceeds liveness.SilenceVoteCount, since arbiters may have failed with the member.
 const maxSilenceArbiterCount = 5
 
-// confirmSilence has arbiters call a member whose probe is overdue. It needs d.mutex.
+// confirmSilence starts to collect the evidence against a member whose probe is overdue. It needs d.mutex.
 func (d *detector) confirmSilence(current *clustermap.Map, record *liveness.Record) {
-	startedAt, suspect := d.runtime.Now(), record.Member.Node
-	if !d.table.StartConfirmation(startedAt, record) {
-		return
+	now := d.runtime.Now()
+	d.runConfirmationStep(current, record, now, d.table.StartConfirmation(now, record))
+}
+
+// runConfirmationStep needs d.mutex.
+func (d *detector) runConfirmationStep(current *clustermap.Map, record *liveness.Record, startedAt time.Duration, step liveness.ConfirmationStep) {
+	switch step {
+	case liveness.StepNone:
+	case liveness.StepProbeHost:
+		d.endpoint.Transport.ProbeHost(record.Member.GetPeer(), d.timing.GetHostProbeTimeout(), func(isSilent bool) {
+			d.updateRecord(record, func(now time.Duration) {
+				d.runConfirmationStep(current, record, now, d.table.RecordHostProbe(now, record, startedAt, isSilent))
+			})
+		})
+	default:
+		d.askArbiters(current, record, startedAt, step == liveness.StepAskArbitersAboutHost)
 	}
+}
+
+// askArbiters needs d.mutex.
+func (d *detector) askArbiters(current *clustermap.Map, record *liveness.Record, startedAt time.Duration, probesHost bool) {
+	suspect := record.Member.Node
 	d.notifyChange()
 	d.startList(record)
 	selected := d.selectArbiters(current)
 	arbiters := slices.DeleteFunc(slices.Concat(selected.Storage, selected.Members), func(node clustermap.Node) bool {
 		return node == suspect || node == d.node || !d.isResponsive(node.GetPeer())
 	})
-	request := &controllerrpc.NodeProbe{Node: suspect, Timeout: d.timing.GetSilenceTimeout()}
+	request := &controllerrpc.NodeProbe{Node: suspect, Timeout: d.timing.GetSilenceTimeout(), ProbesHost: probesHost}
 	for _, arbiter := range arbiters[:min(len(arbiters), maxSilenceArbiterCount)] {
 		controllerrpc.ProbeNode.Send(d.endpoint, arbiter.GetPeer(), d.timing.GetCallTimeout(), request, func(reply *controllerrpc.NodeProbeReply, err error) {
 			d.updateRecord(record, func(now time.Duration) {

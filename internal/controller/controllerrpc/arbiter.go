@@ -27,9 +27,12 @@ func ServeArbiter(endpoint rpc.Endpoint) *Arbiter {
 		respond(request, nil)
 	})
 	ProbeNode.HandleInline(endpoint, func(probe *NodeProbe, respond func(*NodeProbeReply, error)) {
-		GetNode.Send(endpoint, probe.Node.GetPeer(), probe.Timeout, &rpc.Empty{}, func(_ *clustermap.Node, err error) {
-			respond(&NodeProbeReply{IsAnswered: err == nil, GatewayAge: a.GetGatewayAge()}, nil)
-		})
+		sendReply := func(isSilent bool) { respond(&NodeProbeReply{IsAnswered: !isSilent, GatewayAge: a.GetGatewayAge()}, nil) }
+		if probe.ProbesHost {
+			endpoint.Transport.ProbeHost(probe.Node.GetPeer(), probe.Timeout, sendReply)
+			return
+		}
+		GetNode.Send(endpoint, probe.Node.GetPeer(), probe.Timeout, &rpc.Empty{}, func(_ *clustermap.Node, err error) { sendReply(err != nil) })
 	})
 	return a
 }

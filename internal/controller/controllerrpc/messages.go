@@ -227,6 +227,8 @@ type ProbeReply struct {
 type NodeProbe struct {
 	Node    clustermap.Node
 	Timeout time.Duration
+	// ProbesHost makes any answer of Node's kernel count.
+	ProbesHost bool
 }
 
 // NodeProbeReply answers a NodeProbe.

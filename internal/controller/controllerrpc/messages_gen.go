@@ -1775,9 +1775,9 @@ func (z *MemberStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeProbe) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Node"
-	o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -1786,6 +1786,9 @@ func (z *NodeProbe) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Timeout"
 	o = append(o, 0xa7, 0x54, 0x69, 0x6d, 0x65, 0x6f, 0x75, 0x74)
 	o = msgp.AppendDuration(o, z.Timeout)
+	// string "ProbesHost"
+	o = append(o, 0xaa, 0x50, 0x72, 0x6f, 0x62, 0x65, 0x73, 0x48, 0x6f, 0x73, 0x74)
+	o = msgp.AppendBool(o, z.ProbesHost)
 	return
 }
 
@@ -1819,6 +1822,12 @@ func (z *NodeProbe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Timeout")
 				return
 			}
+		case "ProbesHost":
+			z.ProbesHost, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ProbesHost")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1833,7 +1842,7 @@ func (z *NodeProbe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeProbe) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 8 + msgp.DurationSize
+	s = 1 + 5 + z.Node.Msgsize() + 8 + msgp.DurationSize + 11 + msgp.BoolSize
 	return
 }
 

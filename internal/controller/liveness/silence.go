@@ -10,7 +10,8 @@ import (
 
 // A member whose clients wait is sealed before its lease expires if it has stopped: it answers neither this process nor two arbiters, and
 // its log does not grow while others do. A starved process looks the same for a while. So only a sudden silence counts: the member, most
-// other members, this process and the arbiters must all have been punctual. Otherwise the lease decides.
+// other members, this process and the arbiters must all have been punctual. Otherwise only the silence of its host's kernel counts, which
+// answers for a starved process. If that answers, the lease decides.
 
 const (
 	// SilenceVoteCount is the number of arbiters that must confirm a silence.
@@ -26,6 +27,8 @@ type silencePhase uint8
 
 const (
 	silenceNone silencePhase = iota
+	// silenceProbingHost waits for this process's own probe of the member's host, which spares a starved cluster the calls to the arbiters.
+	silenceProbingHost
 	// silenceVoting waits for the arbiters, and silenceListing for a list that starts at about the time of their votes.
 	silenceVoting
 	silenceListing
@@ -38,14 +41,19 @@ type silenceEvidence struct {
 	phase     silencePhase
 	startedAt time.Duration
 	voteCount int
+	// isOfHost is set if the arbiters probe the member's host, and not its process.
+	isOfHost bool
 	// grewAt is when a list after the first has shown a new batch, or 0. One such batch may be a put that landed late.
 	grewAt time.Duration
 }
 
-func (e silenceEvidence) isActive() bool { return e.phase != silenceNone && e.phase != silenceRefuted }
+func (e silenceEvidence) isActive() bool { return e.phase >= silenceVoting && e.phase != silenceRefuted }
 
 // GetSilenceTimeout returns for how long an arbiter waits for a silent member.
 func (t Timing) GetSilenceTimeout() time.Duration { return 4 * t.GetStep() }
+
+// GetHostProbeTimeout returns for how long an observer waits for a member's host before it asks the arbiters.
+func (t Timing) GetHostProbeTimeout() time.Duration { return t.GetStep() / 4 }
 
 func (t *Table) getPenaltyEnd(now time.Duration) time.Duration {
 	return now + punctualLeaseCount*t.timing.Lease
@@ -77,24 +85,58 @@ func (t *Table) isOverdue(now time.Duration, record *Record) bool {
 	return record.probes.isPending && now-record.probes.startedAt >= t.timing.GetStep()*3/4
 }
 
-// StartConfirmation reports whether the caller must list the log of record's member, have arbiters call it, and pass their replies to RecordSilenceVote.
-func (t *Table) StartConfirmation(now time.Duration, record *Record) bool {
+// ConfirmationStep is what the caller must do next to confirm a silence.
+type ConfirmationStep uint8
+
+const (
+	// StepNone needs no call.
+	StepNone ConfirmationStep = iota
+	// StepProbeHost probes the member's host for Timing.GetHostProbeTimeout, and passes the result to RecordHostProbe.
+	StepProbeHost
+	// StepAskArbiters lists the member's log, has arbiters call it, and passes their replies to RecordSilenceVote.
+	StepAskArbiters
+	// StepAskArbitersAboutHost is StepAskArbiters with NodeProbe.ProbesHost.
+	StepAskArbitersAboutHost
+)
+
+// StartConfirmation returns the first step for record's member.
+func (t *Table) StartConfirmation(now time.Duration, record *Record) ConfirmationStep {
 	probes := &record.probes
 	if !t.isOverdue(now, record) || record.silence.phase != silenceNone || t.getState(record) != StateResponsive || !probes.reply.IsServing {
-		return false
+		return StepNone
 	}
+	if now < probes.punctualFrom || !t.isPunctual(now, record) {
+		record.silence = silenceEvidence{phase: silenceProbingHost, startedAt: now}
+		return StepProbeHost
+	}
+	return t.startVoting(now, record, StepAskArbiters)
+}
+
+// RecordHostProbe takes the result of the StepProbeHost that started at startedAt, and returns the next step.
+func (t *Table) RecordHostProbe(now time.Duration, record *Record, startedAt time.Duration, isSilent bool) ConfirmationStep {
+	if record.silence.phase != silenceProbingHost || record.silence.startedAt != startedAt {
+		return StepNone
+	}
+	if record.silence.phase = silenceRefuted; !isSilent {
+		return StepNone
+	}
+	return t.startVoting(now, record, StepAskArbitersAboutHost)
+}
+
+// startVoting returns step, unless too many confirmations are in progress.
+func (t *Table) startVoting(now time.Duration, record *Record, step ConfirmationStep) ConfirmationStep {
 	confirmingCount := 0
 	for _, other := range t.records {
 		if other.silence.isActive() {
 			confirmingCount++
 		}
 	}
-	if now < probes.punctualFrom || confirmingCount >= getEarlySealLimit(len(t.records)) || !t.isPunctual(now, record) {
+	if confirmingCount >= getEarlySealLimit(len(t.records)) {
 		record.silence.phase = silenceRefuted
-		return false
+		return StepNone
 	}
-	record.silence = silenceEvidence{phase: silenceVoting, startedAt: now}
-	return true
+	record.silence = silenceEvidence{phase: silenceVoting, startedAt: now, isOfHost: step == StepAskArbitersAboutHost}
+	return step
 }
 
 // RecordSilenceVote takes an arbiter's reply to the confirmation that started at startedAt. It reports whether the caller must list the log again.
@@ -126,7 +168,8 @@ func (t *Table) applyListToSilence(now time.Duration, record *Record, hasGrown b
 		silence.grewAt = now
 	case silence.phase == silenceListing && lease.listStartedAt >= earliestListAt:
 		// A takeover needs a backend that is fast and accepts writes.
-		if silence.phase = silenceRefuted; lease.listDuration <= step && t.renewedAt > silence.startedAt && t.isPunctual(now, record) {
+		isBackendFast := lease.listDuration <= step && t.renewedAt > silence.startedAt
+		if silence.phase = silenceRefuted; isBackendFast && (silence.isOfHost || t.isPunctual(now, record)) {
 			silence.phase = silenceConfirmed
 		}
 	}

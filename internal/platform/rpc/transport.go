@@ -94,6 +94,9 @@ type Transport interface {
 	Handle(method MethodID, handler Handler)
 	// GetHealth returns the same value for all calls with peer. It never blocks.
 	GetHealth(peer Peer) *Health
+	// ProbeHost reports whether the kernel at peer's address has left a new connection unanswered for timeout. The kernel of a paused
+	// or starved process answers, and so does a refusal. It never blocks, and done follows the rules of Call.Done.
+	ProbeHost(peer Peer, timeout time.Duration, done func(isSilent bool))
 }
 
 // Endpoint is a process's access to other nodes.

@@ -190,6 +190,18 @@ func (p *Process) Send(call rpc.Call) {
 	s.transmit(c, route, len(c.request)+len(call.Attachment.GetBytes()), c.deliverRequest)
 }
 
+// ProbeHost implements rpc.Transport.
+func (p *Process) ProbeHost(peer rpc.Peer, timeout time.Duration, done func(isSilent bool)) {
+	s, delay := p.simulator, time.Duration(0)
+	callee := s.network.listeners[peer.Address]
+	isSilent := callee != nil && callee.isPowerLost ||
+		s.IsLinkBlocked(p.name, peer.Address) || s.IsLinkBlocked(AnyCaller, peer.Address) || s.IsLinkBlocked(peer.Address, p.name)
+	if isSilent {
+		delay = p.convertToVirtual(timeout)
+	}
+	s.startTimer(&timer{step: step{process: p, callback: func() { done(isSilent) }}}, delay)
+}
+
 func (c *callInFlight) deliverRequest() {
 	s := c.caller.simulator
 	callee := s.network.listeners[c.call.Peer.Address]

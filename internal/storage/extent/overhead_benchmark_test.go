@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -122,3 +123,5 @@ func BenchmarkClientOverhead(b *testing.B) {
 		})
 	}
 }
+
+func (*immediateTransport) ProbeHost(_ rpc.Peer, _ time.Duration, done func(bool)) { go done(false) }

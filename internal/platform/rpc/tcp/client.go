@@ -190,7 +190,7 @@ func (c *clientConnection) dialPeer() (net.Conn, error) {
 		if c.peer.lane != rpc.LaneLiveness {
 			_ = transport.dialLimiter.Wait(transport.ctx) // If ctx is canceled, the dial fails.
 		}
-		dialed, err := c.dialOnce(timeout)
+		dialed, err := transport.dialOnce(c.peer.target.Address, timeout)
 		c.mutex.Lock()
 		isNeeded := c.pending.getCount() > 0
 		c.mutex.Unlock()
@@ -200,14 +200,13 @@ func (c *clientConnection) dialPeer() (net.Conn, error) {
 	}
 }
 
-func (c *clientConnection) dialOnce(timeout time.Duration) (net.Conn, error) {
-	transport := c.transport
+func (t *Transport) dialOnce(address string, timeout time.Duration) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: timeout, KeepAlive: -1}
-	if transport.options.SourceIP != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: transport.options.SourceIP}
+	if t.options.SourceIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: t.options.SourceIP}
 	}
-	transport.counters.dials.Add(1)
-	return transport.dialAddress(&dialer, c.peer.target.Address)
+	t.counters.dials.Add(1)
+	return t.dialAddress(&dialer, address)
 }
 
 func (c *clientConnection) prepareWrite() (prefix []byte, holdTime time.Duration) {
