@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check.sh [quick|full] [content|copies|identical|log|map|move|pipeline|plan|quorum|retention|role|rollback|shard|witness]...   (default: quick, all models)
+# Usage: check.sh [quick|full] [content|copies|identical|log|map|move|pipeline|plan|quorum|retention|role|rollback|shard|version|witness]...   (default: quick, all models)
 #
 # quick checks small bounds in under two minutes; full adds the large bounds.
 # Prints one line per case. Exits with 1 if any result differs from the expected
@@ -216,6 +216,18 @@ check_retention() {
 	check_case retention absence_observable MUTANT_CUTOFF_AFTER_ENTRY
 }
 
+check_version() {
+	check_case version pass
+	check_large_case version pass RESTART_LIMIT=12
+	local mutant
+	for mutant in ACCEPT_ANY_FRAME VERSION_ONLY_FROM_CONTROLLER RECEIVER_KEEPS_VERSION RECORD_AFTER_USE OPEN_ANY_FORMAT MIGRATE_BEFORE_RAISE; do
+		check_case version format_known "MUTANT_$mutant"
+	done
+	check_case version can_go_back MUTANT_RAISE_AT_OPEN
+	check_case version can_go_back MUTANT_START_AT_MAX_VERSION
+	check_case version migration_complete MUTANT_MIGRATION_NOT_RECORDED
+}
+
 check_witness() {
 	check_case witness pass
 	check_case witness pass BATCH_COUNT=1 LIST_LENGTH=3 REQUIRED_COUNT=2 SEAL_COUNT=2
@@ -236,12 +248,12 @@ check_witness() {
 	check_case witness restored_batches PROBE_SURVIVAL BATCH_COUNT=1
 }
 
-(($# > 0)) || set -- content copies identical log map move pipeline plan quorum retention role rollback shard witness
+(($# > 0)) || set -- content copies identical log map move pipeline plan quorum retention role rollback shard version witness
 for model in "$@"; do
 	case $model in
-	content | copies | identical | log | map | move | pipeline | plan | quorum | retention | role | rollback | shard | witness) "check_$model" ;;
+	content | copies | identical | log | map | move | pipeline | plan | quorum | retention | role | rollback | shard | version | witness) "check_$model" ;;
 	*)
-		echo "unknown model '$model': expected content, copies, identical, log, map, move, pipeline, plan, quorum, retention, role, rollback, shard or witness" >&2
+		echo "unknown model '$model': expected content, copies, identical, log, map, move, pipeline, plan, quorum, retention, role, rollback, shard, version or witness" >&2
 		exit 2
 		;;
 	esac
