@@ -152,4 +152,9 @@ groups:
         expr: rate(tenure_rpc_rejected_handshakes_total[5m]) > 0.1
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} and a peer disagree on the secret, the certificates or the protocol version."}
+        annotations: {summary: "{{ $labels.instance }} and a peer disagree on the secret, the certificates or the cluster version."}
+      - alert: TenureUpgradeUnfinished
+        expr: max(tenure_max_cluster_version) > max(tenure_cluster_version > 0)
+        for: 7d
+        labels: {severity: warning}
+        annotations: {summary: "An upgrade has been neither finalized nor undone for a week."}

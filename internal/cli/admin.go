@@ -37,7 +37,11 @@ func bindAdminAction(command *cobra.Command, action func(adminContext) error) *c
 		defer closeClient()
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 		defer table.Flush()
-		return action(adminContext{Client: client, arguments: arguments, output: table, progress: command.ErrOrStderr()})
+		err = action(adminContext{Client: client, arguments: arguments, output: table, progress: command.ErrOrStderr()})
+		if refusal := client.Endpoint.GetClusterVersion().GetRefusal(); err != nil && refusal != nil {
+			return refusal // It is the cause of every failed call.
+		}
+		return err
 	}
 	return command
 }

@@ -70,6 +70,7 @@ func newRootCommand(version string) *cobra.Command {
 		newRoleCommand(config.RoleStorage, "Run a storage server, which holds object bodies"),
 		newRoleCommand(config.RoleBackend, "Run a backend server, which holds logs, indexes and maps"),
 		newStatusCommand(),
+		newUpgradeCommand(),
 		newLocateCommand(),
 		newDrainCommand(),
 		newExcludeCommand(),

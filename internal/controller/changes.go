@@ -39,7 +39,7 @@ func (e *changeExecutor) handleChange(change *controllerrpc.Change) (*controller
 	if !isKnown {
 		return nil, fmt.Errorf("%w: unknown change kind=%d", controllerrpc.ErrInvalidRequest, change.Kind)
 	}
-	if err := change.Validate(); err != nil {
+	if err := cmp.Or(change.Validate(), e.checkClusterVersion(change)); err != nil {
 		return nil, err
 	}
 	published := e.maps.getMap()

@@ -45,6 +45,7 @@ var changeHandlers = map[controllerrpc.ChangeKind]changeHandler{
 	controllerrpc.DrainServer:        {name: "drain_server", apply: applyDrainChange},
 	controllerrpc.CancelDrain:        {name: "cancel_drain", apply: applyDrainChange},
 	controllerrpc.DeclareLost:        {name: "declare_server_lost", apply: applyDrainChange},
+	controllerrpc.FinalizeUpgrade:    {name: "finalize_upgrade", apply: finalizeUpgrade},
 }
 
 // checkResize returns a refusal if a list of rules or grants may not change from the size previous to next.

@@ -102,6 +102,7 @@ func (t *term) commitFirstMap(known *clustermap.Map) error {
 		draft.DayLength = t.options.DayLength
 	}
 	draft.Initialize(t.options.ShardCount)
+	t.followClusterVersion(draft)
 	draft.SetRequestAgeLimit(t.options.RequestAgeLimit)
 	if draft.FindMember(t.self) == nil {
 		if err := t.ownership.checkAdmission(t.dependencies.Node, t.self); err != nil {
@@ -170,6 +171,7 @@ func (t *term) commitRound() error {
 	draft := clustermap.NewDraft(t.getMap())
 	timeAdvanced := t.advanceClusterTime(draft, t.options.ClusterTimeStep)
 	submissions := t.takeQueue(false)
+	t.followClusterVersion(draft)
 	for _, submitted := range submissions {
 		submitted.transition(draft)
 	}
@@ -242,7 +244,10 @@ func (t *term) discountCommitDelay(next *clustermap.Map) {
 }
 
 func (t *term) commitDraft(draft *clustermap.Draft) error {
-	next := new(draft.Map) // A copy, since the draft refers to its base and so to every earlier map.
+	next := new(draft.Map)                                                                            // A copy, since the draft refers to its base and so to every earlier map.
+	if err := t.dependencies.Endpoint.GetClusterVersion().Activate(next.ClusterVersion); err != nil { // R45
+		return err
+	}
 	if err := t.writer.Commit(next); err != nil {
 		return err
 	}

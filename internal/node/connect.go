@@ -17,6 +17,7 @@ import (
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/node/role"
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/rpc/tcp"
@@ -41,7 +42,11 @@ type Connection struct {
 
 // Connect returns a Connection without contacting any node. self is the zero
 // Node for an administration command. The caller calls Close.
-func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (connection *Connection, err error) {
+func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (*Connection, error) {
+	return connectWithVersions(settings, self, clusterversion.Options{Supported: clusterversion.GetSupported()}, logger)
+}
+
+func connectWithVersions(settings *config.Config, self config.Node, versions clusterversion.Options, logger *slog.Logger) (connection *Connection, err error) {
 	transportOptions := tcp.GetDefaultOptions()
 	transportOptions.ClusterID, transportOptions.NodeName = settings.Cluster.ID, self.Name
 	transportOptions.ConfiguredPeers = listConfiguredPeers(settings, self)
@@ -64,6 +69,7 @@ func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (co
 	if err != nil {
 		return nil, err
 	}
+	transportOptions.ClusterVersion = clusterversion.NewTracker(loops, versions)
 	connection = &Connection{Options: buildOptions(settings, self), Transport: tcp.New(loops, transportOptions, logger), loops: loops, settings: settings}
 	if connection.placement, err = placement.New(buildTopology(settings)); err != nil {
 		return nil, err

@@ -71,16 +71,16 @@ func Run(settings *config.Config, self config.Node, arguments Arguments, signals
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	p := &process{self: self, arguments: arguments, memoryLimit: memoryLimit, failures: make(chan error, 1)}
-	var err error
-	if p.Connection, err = Connect(settings, self, logger); err != nil {
+	err := p.openDataDirectory(settings)
+	if err != nil {
+		return err
+	}
+	if p.Connection, err = connectWithVersions(settings, self, p.getVersionOptions(), logger); err != nil {
 		return err
 	}
 	defer p.Close()
 	p.Exit = p.reportFailure
 	p.watchLoops()
-	if err := p.openDataDirectory(); err != nil {
-		return err
-	}
 	listener, err := listen("address", self.GetListenAddress())
 	if err != nil {
 		return err
@@ -131,14 +131,14 @@ func (p *process) stopService(running service, received os.Signal, signals <-cha
 	p.Logger.Info("node stopped")
 }
 
-func (p *process) openDataDirectory() (err error) {
+func (p *process) openDataDirectory(settings *config.Config) (err error) {
 	if p.self.DataDirectory == "" {
 		return nil
 	}
-	identity := datadir.Identity{ClusterID: p.settings.Cluster.ID, Node: p.self.Name, Role: string(p.self.Role)}
+	identity := datadir.Identity{ClusterID: settings.Cluster.ID, Node: p.self.Name, Role: string(p.self.Role)}
 	if p.self.Role == config.RoleBackend {
-		identity.Layout = p.settings.Cluster.Backend
-		// Open raises the format version, after which the earlier release refuses the directory.
+		identity.Layout = settings.Cluster.Backend
+		// Open raises a format below 8, after which the earlier release refuses the directory.
 		if err := diskstore.CheckImportSpace(datadir.GetContentPath(p.self.DataDirectory), diskstore.GetDefaultOptions()); err != nil {
 			return err
 		}
@@ -151,6 +151,9 @@ func (p *process) checkReadiness(running service) error {
 	if p.stopping.Load() {
 		return errStopping
 	}
+	if refusal := p.Transport.GetClusterVersion().GetRefusal(); refusal != nil {
+		return refusal
+	}
 	if refusal := p.BackendClient.GetRefusal(); refusal != nil {
 		return refusal.Err
 	}
@@ -160,6 +163,7 @@ func (p *process) checkReadiness(running service) error {
 func (p *process) handleProbes(running service) {
 	admin.HandleProbes(p.Endpoint, p.self.Role, p.Transport.ListFailedPeers, func() *admin.NodeReport {
 		report := &admin.NodeReport{Name: p.self.Name, Version: p.arguments.Version, UptimeSeconds: p.Endpoint.Runtime.Now().Seconds()}
+		report.Versions = p.describeVersions()
 		report.Settings = p.settings.ListSettings(p.self)
 		if err := p.checkReadiness(running); err != nil {
 			report.NotReadyReason = err.Error()
@@ -209,6 +213,7 @@ func (p *process) serveMonitoring(running service) error {
 		Collect: func(sample *telemetry.Sample) {
 			p.collectCommonMetrics(sample)
 			p.collectLoopMetrics(sample)
+			p.collectVersionMetrics(sample)
 			running.collectMetrics(sample)
 		},
 	}

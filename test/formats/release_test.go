@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/node/datadir"
-	"tenure/internal/platform/rpc/tcp"
+	"tenure/internal/platform/clusterversion"
 )
 
 var writeSchemas = flag.Bool("write-schemas", false, "record the schemas of the current versions; never use it on released versions")
@@ -52,9 +52,9 @@ type release struct {
 
 func readReleases(t *testing.T, current schemaSet) (releases []release) {
 	if *writeSchemas {
-		encoded, err := json.MarshalIndent(release{tcp.ProtocolVersion, datadir.FormatVersion, current}, "", "\t")
+		encoded, err := json.MarshalIndent(release{int(clusterversion.Latest), datadir.FormatVersion, current}, "", "\t")
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(fmt.Sprintf("testdata/protocol-%d.json", tcp.ProtocolVersion), append(encoded, '\n'), 0o644))
+		require.NoError(t, os.WriteFile(fmt.Sprintf("testdata/protocol-%d.json", int(clusterversion.Latest)), append(encoded, '\n'), 0o644))
 	}
 	paths, err := filepath.Glob("testdata/protocol-*.json")
 	require.NoError(t, err)
@@ -73,11 +73,11 @@ func readReleases(t *testing.T, current schemaSet) (releases []release) {
 func TestMessagesChangeOnlyWithTheProtocolVersion(t *testing.T) {
 	current := readSourceSchemas(t)
 	for _, released := range readReleases(t, current) {
-		require.LessOrEqual(t, released.ProtocolVersion, tcp.ProtocolVersion)
-		if released.ProtocolVersion == tcp.ProtocolVersion {
-			const advice = "protocol version %d is released: raise tcp.ProtocolVersion"
-			assert.Empty(t, compareSchemas(released.Schemas, current, slices.Sorted(maps.Keys(released.Schemas))), advice, tcp.ProtocolVersion)
-			assert.Len(t, current, len(released.Schemas), advice, tcp.ProtocolVersion)
+		require.LessOrEqual(t, released.ProtocolVersion, int(clusterversion.Latest))
+		if released.ProtocolVersion == int(clusterversion.Latest) {
+			const advice = "protocol version %d is released: raise int(clusterversion.Latest)"
+			assert.Empty(t, compareSchemas(released.Schemas, current, slices.Sorted(maps.Keys(released.Schemas))), advice, int(clusterversion.Latest))
+			assert.Len(t, current, len(released.Schemas), advice, int(clusterversion.Latest))
 		}
 	}
 }

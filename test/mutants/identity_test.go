@@ -5,7 +5,7 @@ func init() {
 	registerMutants(
 		newMutant(16, "a raised age limit admits requests that were too old", "cluster/clustermap/agelimit.go", " || stamp < m.MinStamp", "").
 			setTest("internal/gateway", "TestRaisedAgeLimitAdmitsNoRetryWhoseOutcomeHasExpired"),
-		newMutant(23, "a process executes the calls for another node", "platform/rpc/tcp/handshake.go", "case found.nodeName == expected.nodeName:", "case true:").
+		newMutant(23, "a process executes the calls for another node", "platform/rpc/tcp/handshake.go", "case found.nodeName == expected.nodeName, ", "case true, ").
 			setTest("internal/platform/rpc/tcp", "TestProcessAtReusedAddressExecutesNoCall"),
 		newMutant(23, "a storage process acts on a map that lists another", "storage/table.go", "self.BootID == t.bootID", "(t.clusterMap != nil || self.BootID == t.bootID)").
 			setTest("internal/storage", "TestSupersededProcessAcceptsNoLaterVolume"),

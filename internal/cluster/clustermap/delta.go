@@ -12,7 +12,7 @@ import (
 func ComputeDelta(previous, next *Map) Delta {
 	delta := Delta{
 		CreationID: next.CreationID, Version: next.Version, ClusterTime: next.ClusterTime, Controller: next.Controller,
-		ControllerDeficit: next.ControllerDeficit, Planner: next.Planner,
+		ControllerDeficit: next.ControllerDeficit, Planner: next.Planner, ClusterVersion: next.ClusterVersion,
 		NextVolumeID: next.NextVolumeID, NextBucketID: next.NextBucketID, ShardCount: uint16(len(next.Shards)), StorageFull: next.StorageFull,
 		RequestAgeLimit: next.RequestAgeLimit, MinStamp: next.MinStamp, DayLength: next.DayLength, RevokedAt: next.RevokedAt,
 		SkippedVersionCount: next.Version - previous.Version - 1, TermID: next.getTermID(), BaseTermID: previous.getTermID(),
@@ -91,7 +91,7 @@ func (m *Map) applyScalarsAndShards(base *Map, delta *Delta) error {
 		return fmt.Errorf("delta version=%d has shard_count=%d, and the map has %d", delta.Version, delta.ShardCount, len(m.Shards))
 	}
 	m.SetTerm(delta.TermID, m.Version)
-	m.Version, m.ClusterTime = delta.Version, delta.ClusterTime
+	m.Version, m.ClusterTime, m.ClusterVersion = delta.Version, delta.ClusterTime, delta.ClusterVersion
 	m.Controller, m.ControllerDeficit, m.Planner = delta.Controller, delta.ControllerDeficit, delta.Planner
 	m.LossAcceptedAt, m.LossAcceptedBelow = delta.LossAcceptedAt, delta.LossAcceptedBelow
 	m.NextVolumeID, m.NextBucketID, m.StorageFull = delta.NextVolumeID, delta.NextBucketID, delta.StorageFull

@@ -32,7 +32,7 @@ func (d *Draft) Initialize(shardCount int) {
 func (d *Draft) IsChanged() bool {
 	base := d.base
 	return d.Controller != base.Controller || d.ControllerDeficit != base.ControllerDeficit || d.Planner != base.Planner ||
-		d.StorageFull != base.StorageFull || d.RequestAgeLimit != base.RequestAgeLimit ||
+		d.StorageFull != base.StorageFull || d.RequestAgeLimit != base.RequestAgeLimit || d.ClusterVersion != base.ClusterVersion ||
 		!isSameList(d.Members, base.Members) || !isSameList(d.Shards, base.Shards) ||
 		!isSameList(d.StorageServers, base.StorageServers) || d.Volumes != base.Volumes ||
 		!isSameList(d.Buckets, base.Buckets) || !isSameList(d.AccessKeys, base.AccessKeys) || !isSameList(d.Roles, base.Roles) ||

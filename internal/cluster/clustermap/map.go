@@ -1,11 +1,16 @@
 // Package clustermap defines the cluster map and its transitions. It performs no I/O.
 package clustermap
 
-import "time"
+import (
+	"time"
+
+	"tenure/internal/platform/clusterversion"
+)
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Request Outcome Shard Source Term LogSeal FormerDisk
 //msgp:ignore Volume VolumeList
+//msgp:replace clusterversion.Version with:uint16
 //msgp:limit arrays:1048576 maps:65536
 
 // Version numbers published maps. Versions increase, and may have gaps.
@@ -64,6 +69,8 @@ type Map struct {
 	CreationID  CreationID
 	Version     Version
 	ClusterTime ClusterTime
+	// ClusterVersion selects the formats of all messages and stored data, and only increases (R45). It is 0 in a map of format 7 or earlier.
+	ClusterVersion clusterversion.Version `msg:",omitempty"`
 	// Controller is the member that committed this map, or 0 if it resigned.
 	Controller IncarnationID
 	// ControllerDeficit is what Controller has found itself unable to reach. A candidate with a lower one replaces it.
@@ -410,6 +417,7 @@ type Delta struct {
 	BaseTermID            TermID  `msg:",omitempty"`
 	LossAcceptedAt        Version `msg:",omitempty"`
 	ClusterTime           ClusterTime
+	ClusterVersion        clusterversion.Version `msg:",omitempty"`
 	Controller            IncarnationID
 	ControllerDeficit     Deficit       `msg:",omitempty"`
 	Planner               IncarnationID `msg:",omitempty"`

@@ -3,6 +3,8 @@
 package clustermap
 
 import (
+	"tenure/internal/platform/clusterversion"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -990,8 +992,8 @@ func (z Deficit) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(46)
-	var zb0001Mask uint64 /* 46 bits */
+	zb0001Len := uint32(47)
+	var zb0001Mask uint64 /* 47 bits */
 	_ = zb0001Mask
 	if z.CreationID == 0 {
 		zb0001Len--
@@ -1013,145 +1015,149 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.ControllerDeficit == 0 {
+	if z.ClusterVersion == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x80
 	}
-	if z.Planner == 0 {
+	if z.ControllerDeficit == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.RequestAgeLimit == 0 {
+	if z.Planner == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x400
 	}
-	if z.MinStamp == 0 {
+	if z.RequestAgeLimit == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.RevokedAt == 0 {
+	if z.MinStamp == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.DayLength == 0 {
+	if z.RevokedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.StorageFull == false {
+	if z.DayLength == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Shards == nil {
+	if z.StorageFull == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Members == nil {
+	if z.Shards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.RemovedMembers == nil {
+	if z.Members == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.StorageServers == nil {
+	if z.RemovedMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.RemovedStorageServers == nil {
+	if z.StorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Volumes == nil {
+	if z.RemovedStorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.RemovedVolumes == nil {
+	if z.Volumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Buckets == nil {
+	if z.RemovedVolumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.RemovedBuckets == nil {
+	if z.Buckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.AccessKeys == nil {
+	if z.RemovedBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.RemovedAccessKeys == nil {
+	if z.AccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Roles == nil {
+	if z.RemovedAccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.RemovedRoles == nil {
+	if z.Roles == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.SealedLogs == nil {
+	if z.RemovedRoles == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.RemovedSealedLogs == nil {
+	if z.SealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.DrainedNames == nil {
+	if z.RemovedSealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.RemovedDrainedNames == nil {
+	if z.DrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Outcomes == nil {
+	if z.RemovedDrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.RemovedOutcomes == nil {
+	if z.Outcomes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Handoffs == nil {
+	if z.RemovedOutcomes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.RemovedHandoffs == nil {
+	if z.Handoffs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.LossAcceptedBelow == 0 {
+	if z.RemovedHandoffs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.LogSeals == nil {
+	if z.LossAcceptedBelow == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.RemovedLogSeals == nil {
+	if z.LogSeals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.FormerDisks == nil {
+	if z.RemovedLogSeals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.RemovedFormerDisks == nil {
+	if z.FormerDisks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.RefusedTerms == nil {
+	if z.RemovedFormerDisks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.RemovedRefusedTerms == nil {
+	if z.RefusedTerms == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
+	}
+	if z.RemovedRefusedTerms == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1189,15 +1195,20 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "ClusterTime"
 		o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
 		o = msgp.AppendInt64(o, int64(z.ClusterTime))
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "ClusterVersion"
+			o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint16(o, uint16(z.ClusterVersion))
+		}
 		// string "Controller"
 		o = append(o, 0xaa, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72)
 		o = msgp.AppendUint64(o, uint64(z.Controller))
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "ControllerDeficit"
 			o = append(o, 0xb1, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72, 0x44, 0x65, 0x66, 0x69, 0x63, 0x69, 0x74)
 			o = msgp.AppendUint8(o, uint8(z.ControllerDeficit))
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Planner"
 			o = append(o, 0xa7, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x72)
 			o = msgp.AppendUint64(o, uint64(z.Planner))
@@ -1211,32 +1222,32 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "ShardCount"
 		o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 		o = msgp.AppendUint16(o, z.ShardCount)
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "RequestAgeLimit"
 			o = append(o, 0xaf, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x41, 0x67, 0x65, 0x4c, 0x69, 0x6d, 0x69, 0x74)
 			o = msgp.AppendDuration(o, z.RequestAgeLimit)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "MinStamp"
 			o = append(o, 0xa8, 0x4d, 0x69, 0x6e, 0x53, 0x74, 0x61, 0x6d, 0x70)
 			o = msgp.AppendInt64(o, int64(z.MinStamp))
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "RevokedAt"
 			o = append(o, 0xa9, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.RevokedAt))
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "DayLength"
 			o = append(o, 0xa9, 0x44, 0x61, 0x79, 0x4c, 0x65, 0x6e, 0x67, 0x74, 0x68)
 			o = msgp.AppendDuration(o, z.DayLength)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "StorageFull"
 			o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x46, 0x75, 0x6c, 0x6c)
 			o = msgp.AppendBool(o, z.StorageFull)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Shards"
 			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
@@ -1254,7 +1265,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Members"
 			o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -1266,7 +1277,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "RemovedMembers"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedMembers)))
@@ -1274,7 +1285,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedMembers[za0003]))
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "StorageServers"
 			o = append(o, 0xae, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.StorageServers)))
@@ -1286,7 +1297,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "RemovedStorageServers"
 			o = append(o, 0xb5, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedStorageServers)))
@@ -1294,7 +1305,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedStorageServers[za0005])
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Volumes"
 			o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
@@ -1306,7 +1317,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "RemovedVolumes"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedVolumes)))
@@ -1314,7 +1325,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedVolumes[za0007]))
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Buckets"
 			o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
@@ -1326,7 +1337,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "RemovedBuckets"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedBuckets)))
@@ -1334,7 +1345,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedBuckets[za0009]))
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "AccessKeys"
 			o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
@@ -1346,7 +1357,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "RemovedAccessKeys"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedAccessKeys)))
@@ -1354,7 +1365,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedAccessKeys[za0011])
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Roles"
 			o = append(o, 0xa5, 0x52, 0x6f, 0x6c, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Roles)))
@@ -1366,7 +1377,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "RemovedRoles"
 			o = append(o, 0xac, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x52, 0x6f, 0x6c, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedRoles)))
@@ -1374,7 +1385,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedRoles[za0013])
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "SealedLogs"
 			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
@@ -1382,7 +1393,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0014]))
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "RemovedSealedLogs"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedSealedLogs)))
@@ -1390,7 +1401,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedSealedLogs[za0015]))
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "DrainedNames"
 			o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
@@ -1398,7 +1409,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.DrainedNames[za0016])
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "RemovedDrainedNames"
 			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedDrainedNames)))
@@ -1406,7 +1417,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedDrainedNames[za0017])
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Outcomes"
 			o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
@@ -1418,7 +1429,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "RemovedOutcomes"
 			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedOutcomes)))
@@ -1426,7 +1437,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedOutcomes[za0019])
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Handoffs"
 			o = append(o, 0xa8, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
@@ -1438,7 +1449,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "RemovedHandoffs"
 			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedHandoffs)))
@@ -1446,12 +1457,12 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.RemovedHandoffs[za0021])
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "LossAcceptedBelow"
 			o = append(o, 0xb1, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x42, 0x65, 0x6c, 0x6f, 0x77)
 			o = msgp.AppendUint32(o, uint32(z.LossAcceptedBelow))
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "LogSeals"
 			o = append(o, 0xa8, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.LogSeals)))
@@ -1463,7 +1474,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "RemovedLogSeals"
 			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedLogSeals)))
@@ -1471,7 +1482,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedLogSeals[za0023]))
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "FormerDisks"
 			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
@@ -1483,7 +1494,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "RemovedFormerDisks"
 			o = append(o, 0xb2, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedFormerDisks)))
@@ -1491,7 +1502,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedFormerDisks[za0025]))
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "RefusedTerms"
 			o = append(o, 0xac, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RefusedTerms)))
@@ -1499,7 +1510,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0026]))
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "RemovedRefusedTerms"
 			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedRefusedTerms)))
@@ -1603,55 +1614,65 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.ClusterTime = ClusterTime(zb0008)
 			}
+		case "ClusterVersion":
+			{
+				var zb0009 uint16
+				zb0009, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ClusterVersion")
+					return
+				}
+				z.ClusterVersion = clusterversion.Version(zb0009)
+			}
 		case "Controller":
 			{
-				var zb0009 uint64
-				zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0010 uint64
+				zb0010, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Controller")
 					return
 				}
-				z.Controller = IncarnationID(zb0009)
+				z.Controller = IncarnationID(zb0010)
 			}
 		case "ControllerDeficit":
 			{
-				var zb0010 uint8
-				zb0010, bts, err = msgp.ReadUint8Bytes(bts)
+				var zb0011 uint8
+				zb0011, bts, err = msgp.ReadUint8Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ControllerDeficit")
 					return
 				}
-				z.ControllerDeficit = Deficit(zb0010)
+				z.ControllerDeficit = Deficit(zb0011)
 			}
 		case "Planner":
 			{
-				var zb0011 uint64
-				zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0012 uint64
+				zb0012, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Planner")
 					return
 				}
-				z.Planner = IncarnationID(zb0011)
+				z.Planner = IncarnationID(zb0012)
 			}
 		case "NextVolumeID":
-			{
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "NextVolumeID")
-					return
-				}
-				z.NextVolumeID = VolumeID(zb0012)
-			}
-		case "NextBucketID":
 			{
 				var zb0013 uint32
 				zb0013, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "NextVolumeID")
+					return
+				}
+				z.NextVolumeID = VolumeID(zb0013)
+			}
+		case "NextBucketID":
+			{
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "NextBucketID")
 					return
 				}
-				z.NextBucketID = BucketID(zb0013)
+				z.NextBucketID = BucketID(zb0014)
 			}
 		case "ShardCount":
 			z.ShardCount, bts, err = msgp.ReadUint16Bytes(bts)
@@ -1667,23 +1688,23 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "MinStamp":
 			{
-				var zb0014 int64
-				zb0014, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0015 int64
+				zb0015, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "MinStamp")
 					return
 				}
-				z.MinStamp = ClusterTime(zb0014)
+				z.MinStamp = ClusterTime(zb0015)
 			}
 		case "RevokedAt":
 			{
-				var zb0015 uint64
-				zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0016 uint64
+				zb0016, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RevokedAt")
 					return
 				}
-				z.RevokedAt = Version(zb0015)
+				z.RevokedAt = Version(zb0016)
 			}
 		case "DayLength":
 			z.DayLength, bts, err = msgp.ReadDurationBytes(bts)
@@ -1698,34 +1719,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Shards":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shards")
 				return
 			}
-			if zb0016 > zaffed733limitArrays {
+			if zb0017 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Shards) >= int(zb0016) {
-				z.Shards = (z.Shards)[:zb0016]
+			if cap(z.Shards) >= int(zb0017) {
+				z.Shards = (z.Shards)[:zb0017]
 			} else {
-				z.Shards = make([]ShardChange, zb0016)
+				z.Shards = make([]ShardChange, zb0017)
 			}
 			for za0001 := range z.Shards {
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Shards", za0001)
 					return
 				}
-				if zb0017 > zaffed733limitMaps {
+				if zb0018 > zaffed733limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Shards", za0001)
@@ -1734,13 +1755,13 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "ID":
 						{
-							var zb0018 uint16
-							zb0018, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0019 uint16
+							zb0019, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Shards", za0001, "ID")
 								return
 							}
-							z.Shards[za0001].ID = ShardID(zb0018)
+							z.Shards[za0001].ID = ShardID(zb0019)
 						}
 					case "Shard":
 						bts, err = z.Shards[za0001].Shard.UnmarshalMsg(bts)
@@ -1758,20 +1779,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Members":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Members")
 				return
 			}
-			if zb0019 > zaffed733limitArrays {
+			if zb0020 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Members) >= int(zb0019) {
-				z.Members = (z.Members)[:zb0019]
+			if cap(z.Members) >= int(zb0020) {
+				z.Members = (z.Members)[:zb0020]
 			} else {
-				z.Members = make([]Member, zb0019)
+				z.Members = make([]Member, zb0020)
 			}
 			for za0002 := range z.Members {
 				bts, err = z.Members[za0002].UnmarshalMsg(bts)
@@ -1781,47 +1802,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedMembers":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedMembers")
 				return
 			}
-			if zb0020 > zaffed733limitArrays {
+			if zb0021 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedMembers) >= int(zb0020) {
-				z.RemovedMembers = (z.RemovedMembers)[:zb0020]
+			if cap(z.RemovedMembers) >= int(zb0021) {
+				z.RemovedMembers = (z.RemovedMembers)[:zb0021]
 			} else {
-				z.RemovedMembers = make([]IncarnationID, zb0020)
+				z.RemovedMembers = make([]IncarnationID, zb0021)
 			}
 			for za0003 := range z.RemovedMembers {
 				{
-					var zb0021 uint64
-					zb0021, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0022 uint64
+					zb0022, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedMembers", za0003)
 						return
 					}
-					z.RemovedMembers[za0003] = IncarnationID(zb0021)
+					z.RemovedMembers[za0003] = IncarnationID(zb0022)
 				}
 			}
 		case "StorageServers":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "StorageServers")
 				return
 			}
-			if zb0022 > zaffed733limitArrays {
+			if zb0023 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.StorageServers) >= int(zb0022) {
-				z.StorageServers = (z.StorageServers)[:zb0022]
+			if cap(z.StorageServers) >= int(zb0023) {
+				z.StorageServers = (z.StorageServers)[:zb0023]
 			} else {
-				z.StorageServers = make([]StorageServer, zb0022)
+				z.StorageServers = make([]StorageServer, zb0023)
 			}
 			for za0004 := range z.StorageServers {
 				bts, err = z.StorageServers[za0004].UnmarshalMsg(bts)
@@ -1831,20 +1852,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedStorageServers":
-			var zb0023 uint32
-			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedStorageServers")
 				return
 			}
-			if zb0023 > zaffed733limitArrays {
+			if zb0024 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedStorageServers) >= int(zb0023) {
-				z.RemovedStorageServers = (z.RemovedStorageServers)[:zb0023]
+			if cap(z.RemovedStorageServers) >= int(zb0024) {
+				z.RemovedStorageServers = (z.RemovedStorageServers)[:zb0024]
 			} else {
-				z.RemovedStorageServers = make([]string, zb0023)
+				z.RemovedStorageServers = make([]string, zb0024)
 			}
 			for za0005 := range z.RemovedStorageServers {
 				z.RemovedStorageServers[za0005], bts, err = msgp.ReadStringBytes(bts)
@@ -1854,20 +1875,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Volumes":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Volumes")
 				return
 			}
-			if zb0024 > zaffed733limitArrays {
+			if zb0025 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Volumes) >= int(zb0024) {
-				z.Volumes = (z.Volumes)[:zb0024]
+			if cap(z.Volumes) >= int(zb0025) {
+				z.Volumes = (z.Volumes)[:zb0025]
 			} else {
-				z.Volumes = make([]Volume, zb0024)
+				z.Volumes = make([]Volume, zb0025)
 			}
 			for za0006 := range z.Volumes {
 				bts, err = z.Volumes[za0006].UnmarshalMsg(bts)
@@ -1877,47 +1898,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedVolumes":
-			var zb0025 uint32
-			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedVolumes")
 				return
 			}
-			if zb0025 > zaffed733limitArrays {
+			if zb0026 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedVolumes) >= int(zb0025) {
-				z.RemovedVolumes = (z.RemovedVolumes)[:zb0025]
+			if cap(z.RemovedVolumes) >= int(zb0026) {
+				z.RemovedVolumes = (z.RemovedVolumes)[:zb0026]
 			} else {
-				z.RemovedVolumes = make([]VolumeID, zb0025)
+				z.RemovedVolumes = make([]VolumeID, zb0026)
 			}
 			for za0007 := range z.RemovedVolumes {
 				{
-					var zb0026 uint32
-					zb0026, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0027 uint32
+					zb0027, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedVolumes", za0007)
 						return
 					}
-					z.RemovedVolumes[za0007] = VolumeID(zb0026)
+					z.RemovedVolumes[za0007] = VolumeID(zb0027)
 				}
 			}
 		case "Buckets":
-			var zb0027 uint32
-			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0028 uint32
+			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Buckets")
 				return
 			}
-			if zb0027 > zaffed733limitArrays {
+			if zb0028 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Buckets) >= int(zb0027) {
-				z.Buckets = (z.Buckets)[:zb0027]
+			if cap(z.Buckets) >= int(zb0028) {
+				z.Buckets = (z.Buckets)[:zb0028]
 			} else {
-				z.Buckets = make([]Bucket, zb0027)
+				z.Buckets = make([]Bucket, zb0028)
 			}
 			for za0008 := range z.Buckets {
 				bts, err = z.Buckets[za0008].UnmarshalMsg(bts)
@@ -1927,47 +1948,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedBuckets":
-			var zb0028 uint32
-			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedBuckets")
 				return
 			}
-			if zb0028 > zaffed733limitArrays {
+			if zb0029 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedBuckets) >= int(zb0028) {
-				z.RemovedBuckets = (z.RemovedBuckets)[:zb0028]
+			if cap(z.RemovedBuckets) >= int(zb0029) {
+				z.RemovedBuckets = (z.RemovedBuckets)[:zb0029]
 			} else {
-				z.RemovedBuckets = make([]BucketID, zb0028)
+				z.RemovedBuckets = make([]BucketID, zb0029)
 			}
 			for za0009 := range z.RemovedBuckets {
 				{
-					var zb0029 uint32
-					zb0029, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0030 uint32
+					zb0030, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedBuckets", za0009)
 						return
 					}
-					z.RemovedBuckets[za0009] = BucketID(zb0029)
+					z.RemovedBuckets[za0009] = BucketID(zb0030)
 				}
 			}
 		case "AccessKeys":
-			var zb0030 uint32
-			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AccessKeys")
 				return
 			}
-			if zb0030 > zaffed733limitArrays {
+			if zb0031 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AccessKeys) >= int(zb0030) {
-				z.AccessKeys = (z.AccessKeys)[:zb0030]
+			if cap(z.AccessKeys) >= int(zb0031) {
+				z.AccessKeys = (z.AccessKeys)[:zb0031]
 			} else {
-				z.AccessKeys = make([]AccessKey, zb0030)
+				z.AccessKeys = make([]AccessKey, zb0031)
 			}
 			for za0010 := range z.AccessKeys {
 				bts, err = z.AccessKeys[za0010].UnmarshalMsg(bts)
@@ -1977,20 +1998,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedAccessKeys":
-			var zb0031 uint32
-			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0032 uint32
+			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedAccessKeys")
 				return
 			}
-			if zb0031 > zaffed733limitArrays {
+			if zb0032 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedAccessKeys) >= int(zb0031) {
-				z.RemovedAccessKeys = (z.RemovedAccessKeys)[:zb0031]
+			if cap(z.RemovedAccessKeys) >= int(zb0032) {
+				z.RemovedAccessKeys = (z.RemovedAccessKeys)[:zb0032]
 			} else {
-				z.RemovedAccessKeys = make([]string, zb0031)
+				z.RemovedAccessKeys = make([]string, zb0032)
 			}
 			for za0011 := range z.RemovedAccessKeys {
 				z.RemovedAccessKeys[za0011], bts, err = msgp.ReadStringBytes(bts)
@@ -2000,20 +2021,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Roles":
-			var zb0032 uint32
-			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0033 uint32
+			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Roles")
 				return
 			}
-			if zb0032 > zaffed733limitArrays {
+			if zb0033 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Roles) >= int(zb0032) {
-				z.Roles = (z.Roles)[:zb0032]
+			if cap(z.Roles) >= int(zb0033) {
+				z.Roles = (z.Roles)[:zb0033]
 			} else {
-				z.Roles = make([]Role, zb0032)
+				z.Roles = make([]Role, zb0033)
 			}
 			for za0012 := range z.Roles {
 				bts, err = z.Roles[za0012].UnmarshalMsg(bts)
@@ -2023,20 +2044,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedRoles":
-			var zb0033 uint32
-			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0034 uint32
+			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedRoles")
 				return
 			}
-			if zb0033 > zaffed733limitArrays {
+			if zb0034 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedRoles) >= int(zb0033) {
-				z.RemovedRoles = (z.RemovedRoles)[:zb0033]
+			if cap(z.RemovedRoles) >= int(zb0034) {
+				z.RemovedRoles = (z.RemovedRoles)[:zb0034]
 			} else {
-				z.RemovedRoles = make([]string, zb0033)
+				z.RemovedRoles = make([]string, zb0034)
 			}
 			for za0013 := range z.RemovedRoles {
 				z.RemovedRoles[za0013], bts, err = msgp.ReadStringBytes(bts)
@@ -2046,74 +2067,74 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "SealedLogs":
-			var zb0034 uint32
-			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0035 uint32
+			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SealedLogs")
 				return
 			}
-			if zb0034 > zaffed733limitArrays {
+			if zb0035 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealedLogs) >= int(zb0034) {
-				z.SealedLogs = (z.SealedLogs)[:zb0034]
+			if cap(z.SealedLogs) >= int(zb0035) {
+				z.SealedLogs = (z.SealedLogs)[:zb0035]
 			} else {
-				z.SealedLogs = make([]IncarnationID, zb0034)
+				z.SealedLogs = make([]IncarnationID, zb0035)
 			}
 			for za0014 := range z.SealedLogs {
 				{
-					var zb0035 uint64
-					zb0035, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0036 uint64
+					zb0036, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "SealedLogs", za0014)
 						return
 					}
-					z.SealedLogs[za0014] = IncarnationID(zb0035)
+					z.SealedLogs[za0014] = IncarnationID(zb0036)
 				}
 			}
 		case "RemovedSealedLogs":
-			var zb0036 uint32
-			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0037 uint32
+			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedSealedLogs")
 				return
 			}
-			if zb0036 > zaffed733limitArrays {
+			if zb0037 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedSealedLogs) >= int(zb0036) {
-				z.RemovedSealedLogs = (z.RemovedSealedLogs)[:zb0036]
+			if cap(z.RemovedSealedLogs) >= int(zb0037) {
+				z.RemovedSealedLogs = (z.RemovedSealedLogs)[:zb0037]
 			} else {
-				z.RemovedSealedLogs = make([]IncarnationID, zb0036)
+				z.RemovedSealedLogs = make([]IncarnationID, zb0037)
 			}
 			for za0015 := range z.RemovedSealedLogs {
 				{
-					var zb0037 uint64
-					zb0037, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0038 uint64
+					zb0038, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedSealedLogs", za0015)
 						return
 					}
-					z.RemovedSealedLogs[za0015] = IncarnationID(zb0037)
+					z.RemovedSealedLogs[za0015] = IncarnationID(zb0038)
 				}
 			}
 		case "DrainedNames":
-			var zb0038 uint32
-			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0039 uint32
+			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DrainedNames")
 				return
 			}
-			if zb0038 > zaffed733limitArrays {
+			if zb0039 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DrainedNames) >= int(zb0038) {
-				z.DrainedNames = (z.DrainedNames)[:zb0038]
+			if cap(z.DrainedNames) >= int(zb0039) {
+				z.DrainedNames = (z.DrainedNames)[:zb0039]
 			} else {
-				z.DrainedNames = make([]string, zb0038)
+				z.DrainedNames = make([]string, zb0039)
 			}
 			for za0016 := range z.DrainedNames {
 				z.DrainedNames[za0016], bts, err = msgp.ReadStringBytes(bts)
@@ -2123,20 +2144,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedDrainedNames":
-			var zb0039 uint32
-			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0040 uint32
+			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedDrainedNames")
 				return
 			}
-			if zb0039 > zaffed733limitArrays {
+			if zb0040 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedDrainedNames) >= int(zb0039) {
-				z.RemovedDrainedNames = (z.RemovedDrainedNames)[:zb0039]
+			if cap(z.RemovedDrainedNames) >= int(zb0040) {
+				z.RemovedDrainedNames = (z.RemovedDrainedNames)[:zb0040]
 			} else {
-				z.RemovedDrainedNames = make([]string, zb0039)
+				z.RemovedDrainedNames = make([]string, zb0040)
 			}
 			for za0017 := range z.RemovedDrainedNames {
 				z.RemovedDrainedNames[za0017], bts, err = msgp.ReadStringBytes(bts)
@@ -2146,20 +2167,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Outcomes":
-			var zb0040 uint32
-			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0041 uint32
+			zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Outcomes")
 				return
 			}
-			if zb0040 > zaffed733limitArrays {
+			if zb0041 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Outcomes) >= int(zb0040) {
-				z.Outcomes = (z.Outcomes)[:zb0040]
+			if cap(z.Outcomes) >= int(zb0041) {
+				z.Outcomes = (z.Outcomes)[:zb0041]
 			} else {
-				z.Outcomes = make([]Outcome, zb0040)
+				z.Outcomes = make([]Outcome, zb0041)
 			}
 			for za0018 := range z.Outcomes {
 				bts, err = z.Outcomes[za0018].UnmarshalMsg(bts)
@@ -2169,20 +2190,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedOutcomes":
-			var zb0041 uint32
-			zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0042 uint32
+			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedOutcomes")
 				return
 			}
-			if zb0041 > zaffed733limitArrays {
+			if zb0042 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedOutcomes) >= int(zb0041) {
-				z.RemovedOutcomes = (z.RemovedOutcomes)[:zb0041]
+			if cap(z.RemovedOutcomes) >= int(zb0042) {
+				z.RemovedOutcomes = (z.RemovedOutcomes)[:zb0042]
 			} else {
-				z.RemovedOutcomes = make([]string, zb0041)
+				z.RemovedOutcomes = make([]string, zb0042)
 			}
 			for za0019 := range z.RemovedOutcomes {
 				z.RemovedOutcomes[za0019], bts, err = msgp.ReadStringBytes(bts)
@@ -2192,20 +2213,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Handoffs":
-			var zb0042 uint32
-			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0043 uint32
+			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Handoffs")
 				return
 			}
-			if zb0042 > zaffed733limitArrays {
+			if zb0043 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Handoffs) >= int(zb0042) {
-				z.Handoffs = (z.Handoffs)[:zb0042]
+			if cap(z.Handoffs) >= int(zb0043) {
+				z.Handoffs = (z.Handoffs)[:zb0043]
 			} else {
-				z.Handoffs = make([]Handoff, zb0042)
+				z.Handoffs = make([]Handoff, zb0043)
 			}
 			for za0020 := range z.Handoffs {
 				bts, err = z.Handoffs[za0020].UnmarshalMsg(bts)
@@ -2215,20 +2236,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedHandoffs":
-			var zb0043 uint32
-			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0044 uint32
+			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedHandoffs")
 				return
 			}
-			if zb0043 > zaffed733limitArrays {
+			if zb0044 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedHandoffs) >= int(zb0043) {
-				z.RemovedHandoffs = (z.RemovedHandoffs)[:zb0043]
+			if cap(z.RemovedHandoffs) >= int(zb0044) {
+				z.RemovedHandoffs = (z.RemovedHandoffs)[:zb0044]
 			} else {
-				z.RemovedHandoffs = make([]uint64, zb0043)
+				z.RemovedHandoffs = make([]uint64, zb0044)
 			}
 			for za0021 := range z.RemovedHandoffs {
 				z.RemovedHandoffs[za0021], bts, err = msgp.ReadUint64Bytes(bts)
@@ -2239,29 +2260,29 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "LossAcceptedBelow":
 			{
-				var zb0044 uint32
-				zb0044, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0045 uint32
+				zb0045, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LossAcceptedBelow")
 					return
 				}
-				z.LossAcceptedBelow = VolumeID(zb0044)
+				z.LossAcceptedBelow = VolumeID(zb0045)
 			}
 		case "LogSeals":
-			var zb0045 uint32
-			zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0046 uint32
+			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LogSeals")
 				return
 			}
-			if zb0045 > zaffed733limitArrays {
+			if zb0046 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.LogSeals) >= int(zb0045) {
-				z.LogSeals = (z.LogSeals)[:zb0045]
+			if cap(z.LogSeals) >= int(zb0046) {
+				z.LogSeals = (z.LogSeals)[:zb0046]
 			} else {
-				z.LogSeals = make([]LogSeal, zb0045)
+				z.LogSeals = make([]LogSeal, zb0046)
 			}
 			for za0022 := range z.LogSeals {
 				bts, err = z.LogSeals[za0022].UnmarshalMsg(bts)
@@ -2271,47 +2292,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedLogSeals":
-			var zb0046 uint32
-			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0047 uint32
+			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedLogSeals")
 				return
 			}
-			if zb0046 > zaffed733limitArrays {
+			if zb0047 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedLogSeals) >= int(zb0046) {
-				z.RemovedLogSeals = (z.RemovedLogSeals)[:zb0046]
+			if cap(z.RemovedLogSeals) >= int(zb0047) {
+				z.RemovedLogSeals = (z.RemovedLogSeals)[:zb0047]
 			} else {
-				z.RemovedLogSeals = make([]IncarnationID, zb0046)
+				z.RemovedLogSeals = make([]IncarnationID, zb0047)
 			}
 			for za0023 := range z.RemovedLogSeals {
 				{
-					var zb0047 uint64
-					zb0047, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0048 uint64
+					zb0048, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedLogSeals", za0023)
 						return
 					}
-					z.RemovedLogSeals[za0023] = IncarnationID(zb0047)
+					z.RemovedLogSeals[za0023] = IncarnationID(zb0048)
 				}
 			}
 		case "FormerDisks":
-			var zb0048 uint32
-			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0049 uint32
+			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "FormerDisks")
 				return
 			}
-			if zb0048 > zaffed733limitArrays {
+			if zb0049 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.FormerDisks) >= int(zb0048) {
-				z.FormerDisks = (z.FormerDisks)[:zb0048]
+			if cap(z.FormerDisks) >= int(zb0049) {
+				z.FormerDisks = (z.FormerDisks)[:zb0049]
 			} else {
-				z.FormerDisks = make([]FormerDisk, zb0048)
+				z.FormerDisks = make([]FormerDisk, zb0049)
 			}
 			for za0024 := range z.FormerDisks {
 				bts, err = z.FormerDisks[za0024].UnmarshalMsg(bts)
@@ -2321,84 +2342,84 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedFormerDisks":
-			var zb0049 uint32
-			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0050 uint32
+			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedFormerDisks")
 				return
 			}
-			if zb0049 > zaffed733limitArrays {
+			if zb0050 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedFormerDisks) >= int(zb0049) {
-				z.RemovedFormerDisks = (z.RemovedFormerDisks)[:zb0049]
+			if cap(z.RemovedFormerDisks) >= int(zb0050) {
+				z.RemovedFormerDisks = (z.RemovedFormerDisks)[:zb0050]
 			} else {
-				z.RemovedFormerDisks = make([]DiskID, zb0049)
+				z.RemovedFormerDisks = make([]DiskID, zb0050)
 			}
 			for za0025 := range z.RemovedFormerDisks {
 				{
-					var zb0050 uint32
-					zb0050, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0051 uint32
+					zb0051, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedFormerDisks", za0025)
 						return
 					}
-					z.RemovedFormerDisks[za0025] = DiskID(zb0050)
+					z.RemovedFormerDisks[za0025] = DiskID(zb0051)
 				}
 			}
 		case "RefusedTerms":
-			var zb0051 uint32
-			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0052 uint32
+			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RefusedTerms")
 				return
 			}
-			if zb0051 > zaffed733limitArrays {
+			if zb0052 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RefusedTerms) >= int(zb0051) {
-				z.RefusedTerms = (z.RefusedTerms)[:zb0051]
+			if cap(z.RefusedTerms) >= int(zb0052) {
+				z.RefusedTerms = (z.RefusedTerms)[:zb0052]
 			} else {
-				z.RefusedTerms = make([]TermID, zb0051)
+				z.RefusedTerms = make([]TermID, zb0052)
 			}
 			for za0026 := range z.RefusedTerms {
 				{
-					var zb0052 uint64
-					zb0052, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0053 uint64
+					zb0053, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RefusedTerms", za0026)
 						return
 					}
-					z.RefusedTerms[za0026] = TermID(zb0052)
+					z.RefusedTerms[za0026] = TermID(zb0053)
 				}
 			}
 		case "RemovedRefusedTerms":
-			var zb0053 uint32
-			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0054 uint32
+			zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedRefusedTerms")
 				return
 			}
-			if zb0053 > zaffed733limitArrays {
+			if zb0054 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedRefusedTerms) >= int(zb0053) {
-				z.RemovedRefusedTerms = (z.RemovedRefusedTerms)[:zb0053]
+			if cap(z.RemovedRefusedTerms) >= int(zb0054) {
+				z.RemovedRefusedTerms = (z.RemovedRefusedTerms)[:zb0054]
 			} else {
-				z.RemovedRefusedTerms = make([]TermID, zb0053)
+				z.RemovedRefusedTerms = make([]TermID, zb0054)
 			}
 			for za0027 := range z.RemovedRefusedTerms {
 				{
-					var zb0054 uint64
-					zb0054, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0055 uint64
+					zb0055, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedRefusedTerms", za0027)
 						return
 					}
-					z.RemovedRefusedTerms[za0027] = TermID(zb0054)
+					z.RemovedRefusedTerms[za0027] = TermID(zb0055)
 				}
 			}
 		default:
@@ -2415,7 +2436,7 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delta) Msgsize() (s int) {
-	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 20 + msgp.Uint64Size + 7 + msgp.Uint64Size + 11 + msgp.Uint64Size + 15 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 18 + msgp.Uint8Size + 8 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 10 + msgp.Uint64Size + 10 + msgp.DurationSize + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 20 + msgp.Uint64Size + 7 + msgp.Uint64Size + 11 + msgp.Uint64Size + 15 + msgp.Uint64Size + 12 + msgp.Int64Size + 15 + msgp.Uint16Size + 11 + msgp.Uint64Size + 18 + msgp.Uint8Size + 8 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 10 + msgp.Uint64Size + 10 + msgp.DurationSize + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Shards {
 		s += 1 + 3 + msgp.Uint16Size + 6 + z.Shards[za0001].Shard.Msgsize()
 	}
@@ -3203,40 +3224,44 @@ func (z LogSeal) Msgsize() (s int) {
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(30)
-	var zb0001Mask uint32 /* 30 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
-	if z.ControllerDeficit == 0 {
+	if z.ClusterVersion == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x10
+		zb0001Mask |= 0x8
 	}
-	if z.Planner == 0 {
+	if z.ControllerDeficit == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
+	if z.Planner == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
 	if z.RevokedAt == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x100000
 	}
 	if z.Handoffs == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask |= 0x1000000
 	}
 	if z.Terms == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000
+		zb0001Mask |= 0x2000000
 	}
 	if z.LossAcceptedAt == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x4000000
+		zb0001Mask |= 0x8000000
 	}
 	if z.LossAcceptedBelow == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask |= 0x10000000
 	}
 	if z.FormerDisks == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000000
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3252,15 +3277,20 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "ClusterTime"
 		o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
 		o = msgp.AppendInt64(o, int64(z.ClusterTime))
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "ClusterVersion"
+			o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint16(o, uint16(z.ClusterVersion))
+		}
 		// string "Controller"
 		o = append(o, 0xaa, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72)
 		o = msgp.AppendUint64(o, uint64(z.Controller))
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "ControllerDeficit"
 			o = append(o, 0xb1, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72, 0x44, 0x65, 0x66, 0x69, 0x63, 0x69, 0x74)
 			o = msgp.AppendUint8(o, uint8(z.ControllerDeficit))
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Planner"
 			o = append(o, 0xa7, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x72)
 			o = msgp.AppendUint64(o, uint64(z.Planner))
@@ -3350,7 +3380,7 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "RevokedAt"
 			o = append(o, 0xa9, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.RevokedAt))
@@ -3377,7 +3407,7 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Handoffs"
 			o = append(o, 0xa8, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
@@ -3389,7 +3419,7 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Terms"
 			o = append(o, 0xa5, 0x54, 0x65, 0x72, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
@@ -3407,12 +3437,12 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		for za0012 := range z.RefusedTerms {
 			o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0012]))
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "LossAcceptedAt"
 			o = append(o, 0xae, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.LossAcceptedAt))
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "LossAcceptedBelow"
 			o = append(o, 0xb1, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x42, 0x65, 0x6c, 0x6f, 0x77)
 			o = msgp.AppendUint32(o, uint32(z.LossAcceptedBelow))
@@ -3427,7 +3457,7 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "FormerDisks"
 			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
@@ -3495,51 +3525,61 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.ClusterTime = ClusterTime(zb0004)
 			}
+		case "ClusterVersion":
+			{
+				var zb0005 uint16
+				zb0005, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ClusterVersion")
+					return
+				}
+				z.ClusterVersion = clusterversion.Version(zb0005)
+			}
 		case "Controller":
 			{
-				var zb0005 uint64
-				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Controller")
 					return
 				}
-				z.Controller = IncarnationID(zb0005)
+				z.Controller = IncarnationID(zb0006)
 			}
 		case "ControllerDeficit":
 			{
-				var zb0006 uint8
-				zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+				var zb0007 uint8
+				zb0007, bts, err = msgp.ReadUint8Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ControllerDeficit")
 					return
 				}
-				z.ControllerDeficit = Deficit(zb0006)
+				z.ControllerDeficit = Deficit(zb0007)
 			}
 		case "Planner":
 			{
-				var zb0007 uint64
-				zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0008 uint64
+				zb0008, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Planner")
 					return
 				}
-				z.Planner = IncarnationID(zb0007)
+				z.Planner = IncarnationID(zb0008)
 			}
 		case "Members":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Members")
 				return
 			}
-			if zb0008 > zaffed733limitArrays {
+			if zb0009 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Members) >= int(zb0008) {
-				z.Members = (z.Members)[:zb0008]
+			if cap(z.Members) >= int(zb0009) {
+				z.Members = (z.Members)[:zb0009]
 			} else {
-				z.Members = make([]Member, zb0008)
+				z.Members = make([]Member, zb0009)
 			}
 			for za0001 := range z.Members {
 				bts, err = z.Members[za0001].UnmarshalMsg(bts)
@@ -3549,20 +3589,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Shards":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shards")
 				return
 			}
-			if zb0009 > zaffed733limitArrays {
+			if zb0010 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Shards) >= int(zb0009) {
-				z.Shards = (z.Shards)[:zb0009]
+			if cap(z.Shards) >= int(zb0010) {
+				z.Shards = (z.Shards)[:zb0010]
 			} else {
-				z.Shards = make([]Shard, zb0009)
+				z.Shards = make([]Shard, zb0010)
 			}
 			for za0002 := range z.Shards {
 				bts, err = z.Shards[za0002].UnmarshalMsg(bts)
@@ -3572,20 +3612,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "StorageServers":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "StorageServers")
 				return
 			}
-			if zb0010 > zaffed733limitArrays {
+			if zb0011 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.StorageServers) >= int(zb0010) {
-				z.StorageServers = (z.StorageServers)[:zb0010]
+			if cap(z.StorageServers) >= int(zb0011) {
+				z.StorageServers = (z.StorageServers)[:zb0011]
 			} else {
-				z.StorageServers = make([]StorageServer, zb0010)
+				z.StorageServers = make([]StorageServer, zb0011)
 			}
 			for za0003 := range z.StorageServers {
 				bts, err = z.StorageServers[za0003].UnmarshalMsg(bts)
@@ -3602,13 +3642,13 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "NextVolumeID":
 			{
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "NextVolumeID")
 					return
 				}
-				z.NextVolumeID = VolumeID(zb0011)
+				z.NextVolumeID = VolumeID(zb0012)
 			}
 		case "RequestAgeLimit":
 			z.RequestAgeLimit, bts, err = msgp.ReadDurationBytes(bts)
@@ -3618,13 +3658,13 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "MinStamp":
 			{
-				var zb0012 int64
-				zb0012, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0013 int64
+				zb0013, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "MinStamp")
 					return
 				}
-				z.MinStamp = ClusterTime(zb0012)
+				z.MinStamp = ClusterTime(zb0013)
 			}
 		case "DayLength":
 			z.DayLength, bts, err = msgp.ReadDurationBytes(bts)
@@ -3639,20 +3679,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Buckets":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Buckets")
 				return
 			}
-			if zb0013 > zaffed733limitArrays {
+			if zb0014 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Buckets) >= int(zb0013) {
-				z.Buckets = (z.Buckets)[:zb0013]
+			if cap(z.Buckets) >= int(zb0014) {
+				z.Buckets = (z.Buckets)[:zb0014]
 			} else {
-				z.Buckets = make([]Bucket, zb0013)
+				z.Buckets = make([]Bucket, zb0014)
 			}
 			for za0004 := range z.Buckets {
 				bts, err = z.Buckets[za0004].UnmarshalMsg(bts)
@@ -3663,29 +3703,29 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "NextBucketID":
 			{
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "NextBucketID")
 					return
 				}
-				z.NextBucketID = BucketID(zb0014)
+				z.NextBucketID = BucketID(zb0015)
 			}
 		case "AccessKeys":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AccessKeys")
 				return
 			}
-			if zb0015 > zaffed733limitArrays {
+			if zb0016 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AccessKeys) >= int(zb0015) {
-				z.AccessKeys = (z.AccessKeys)[:zb0015]
+			if cap(z.AccessKeys) >= int(zb0016) {
+				z.AccessKeys = (z.AccessKeys)[:zb0016]
 			} else {
-				z.AccessKeys = make([]AccessKey, zb0015)
+				z.AccessKeys = make([]AccessKey, zb0016)
 			}
 			for za0005 := range z.AccessKeys {
 				bts, err = z.AccessKeys[za0005].UnmarshalMsg(bts)
@@ -3695,20 +3735,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Roles":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Roles")
 				return
 			}
-			if zb0016 > zaffed733limitArrays {
+			if zb0017 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Roles) >= int(zb0016) {
-				z.Roles = (z.Roles)[:zb0016]
+			if cap(z.Roles) >= int(zb0017) {
+				z.Roles = (z.Roles)[:zb0017]
 			} else {
-				z.Roles = make([]Role, zb0016)
+				z.Roles = make([]Role, zb0017)
 			}
 			for za0006 := range z.Roles {
 				bts, err = z.Roles[za0006].UnmarshalMsg(bts)
@@ -3719,56 +3759,56 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "RevokedAt":
 			{
-				var zb0017 uint64
-				zb0017, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0018 uint64
+				zb0018, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RevokedAt")
 					return
 				}
-				z.RevokedAt = Version(zb0017)
+				z.RevokedAt = Version(zb0018)
 			}
 		case "SealedLogs":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SealedLogs")
 				return
 			}
-			if zb0018 > zaffed733limitArrays {
+			if zb0019 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealedLogs) >= int(zb0018) {
-				z.SealedLogs = (z.SealedLogs)[:zb0018]
+			if cap(z.SealedLogs) >= int(zb0019) {
+				z.SealedLogs = (z.SealedLogs)[:zb0019]
 			} else {
-				z.SealedLogs = make([]IncarnationID, zb0018)
+				z.SealedLogs = make([]IncarnationID, zb0019)
 			}
 			for za0007 := range z.SealedLogs {
 				{
-					var zb0019 uint64
-					zb0019, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0020 uint64
+					zb0020, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "SealedLogs", za0007)
 						return
 					}
-					z.SealedLogs[za0007] = IncarnationID(zb0019)
+					z.SealedLogs[za0007] = IncarnationID(zb0020)
 				}
 			}
 		case "DrainedNames":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DrainedNames")
 				return
 			}
-			if zb0020 > zaffed733limitArrays {
+			if zb0021 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DrainedNames) >= int(zb0020) {
-				z.DrainedNames = (z.DrainedNames)[:zb0020]
+			if cap(z.DrainedNames) >= int(zb0021) {
+				z.DrainedNames = (z.DrainedNames)[:zb0021]
 			} else {
-				z.DrainedNames = make([]string, zb0020)
+				z.DrainedNames = make([]string, zb0021)
 			}
 			for za0008 := range z.DrainedNames {
 				z.DrainedNames[za0008], bts, err = msgp.ReadStringBytes(bts)
@@ -3778,20 +3818,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Outcomes":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Outcomes")
 				return
 			}
-			if zb0021 > zaffed733limitArrays {
+			if zb0022 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Outcomes) >= int(zb0021) {
-				z.Outcomes = (z.Outcomes)[:zb0021]
+			if cap(z.Outcomes) >= int(zb0022) {
+				z.Outcomes = (z.Outcomes)[:zb0022]
 			} else {
-				z.Outcomes = make([]Outcome, zb0021)
+				z.Outcomes = make([]Outcome, zb0022)
 			}
 			for za0009 := range z.Outcomes {
 				bts, err = z.Outcomes[za0009].UnmarshalMsg(bts)
@@ -3801,20 +3841,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Handoffs":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Handoffs")
 				return
 			}
-			if zb0022 > zaffed733limitArrays {
+			if zb0023 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Handoffs) >= int(zb0022) {
-				z.Handoffs = (z.Handoffs)[:zb0022]
+			if cap(z.Handoffs) >= int(zb0023) {
+				z.Handoffs = (z.Handoffs)[:zb0023]
 			} else {
-				z.Handoffs = make([]Handoff, zb0022)
+				z.Handoffs = make([]Handoff, zb0023)
 			}
 			for za0010 := range z.Handoffs {
 				bts, err = z.Handoffs[za0010].UnmarshalMsg(bts)
@@ -3824,20 +3864,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Terms":
-			var zb0023 uint32
-			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Terms")
 				return
 			}
-			if zb0023 > zaffed733limitArrays {
+			if zb0024 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Terms) >= int(zb0023) {
-				z.Terms = (z.Terms)[:zb0023]
+			if cap(z.Terms) >= int(zb0024) {
+				z.Terms = (z.Terms)[:zb0024]
 			} else {
-				z.Terms = make([]Term, zb0023)
+				z.Terms = make([]Term, zb0024)
 			}
 			for za0011 := range z.Terms {
 				bts, err = z.Terms[za0011].UnmarshalMsg(bts)
@@ -3847,67 +3887,67 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RefusedTerms":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RefusedTerms")
 				return
 			}
-			if zb0024 > zaffed733limitArrays {
+			if zb0025 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RefusedTerms) >= int(zb0024) {
-				z.RefusedTerms = (z.RefusedTerms)[:zb0024]
+			if cap(z.RefusedTerms) >= int(zb0025) {
+				z.RefusedTerms = (z.RefusedTerms)[:zb0025]
 			} else {
-				z.RefusedTerms = make([]TermID, zb0024)
+				z.RefusedTerms = make([]TermID, zb0025)
 			}
 			for za0012 := range z.RefusedTerms {
 				{
-					var zb0025 uint64
-					zb0025, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0026 uint64
+					zb0026, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RefusedTerms", za0012)
 						return
 					}
-					z.RefusedTerms[za0012] = TermID(zb0025)
+					z.RefusedTerms[za0012] = TermID(zb0026)
 				}
 			}
 		case "LossAcceptedAt":
 			{
-				var zb0026 uint64
-				zb0026, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0027 uint64
+				zb0027, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LossAcceptedAt")
 					return
 				}
-				z.LossAcceptedAt = Version(zb0026)
+				z.LossAcceptedAt = Version(zb0027)
 			}
 		case "LossAcceptedBelow":
 			{
-				var zb0027 uint32
-				zb0027, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0028 uint32
+				zb0028, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LossAcceptedBelow")
 					return
 				}
-				z.LossAcceptedBelow = VolumeID(zb0027)
+				z.LossAcceptedBelow = VolumeID(zb0028)
 			}
 		case "LogSeals":
-			var zb0028 uint32
-			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LogSeals")
 				return
 			}
-			if zb0028 > zaffed733limitArrays {
+			if zb0029 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.LogSeals) >= int(zb0028) {
-				z.LogSeals = (z.LogSeals)[:zb0028]
+			if cap(z.LogSeals) >= int(zb0029) {
+				z.LogSeals = (z.LogSeals)[:zb0029]
 			} else {
-				z.LogSeals = make([]LogSeal, zb0028)
+				z.LogSeals = make([]LogSeal, zb0029)
 			}
 			for za0013 := range z.LogSeals {
 				bts, err = z.LogSeals[za0013].UnmarshalMsg(bts)
@@ -3917,20 +3957,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "FormerDisks":
-			var zb0029 uint32
-			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0030 uint32
+			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "FormerDisks")
 				return
 			}
-			if zb0029 > zaffed733limitArrays {
+			if zb0030 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.FormerDisks) >= int(zb0029) {
-				z.FormerDisks = (z.FormerDisks)[:zb0029]
+			if cap(z.FormerDisks) >= int(zb0030) {
+				z.FormerDisks = (z.FormerDisks)[:zb0030]
 			} else {
-				z.FormerDisks = make([]FormerDisk, zb0029)
+				z.FormerDisks = make([]FormerDisk, zb0030)
 			}
 			for za0014 := range z.FormerDisks {
 				bts, err = z.FormerDisks[za0014].UnmarshalMsg(bts)
@@ -3953,7 +3993,7 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Map) Msgsize() (s int) {
-	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 18 + msgp.Uint8Size + 8 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 15 + msgp.Uint16Size + 11 + msgp.Uint64Size + 18 + msgp.Uint8Size + 8 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}

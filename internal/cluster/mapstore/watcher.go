@@ -13,6 +13,7 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/sched"
 )
 
@@ -40,6 +41,8 @@ type Options struct {
 	Exit func(reason error)
 	// CheckFirstMap, if set, must succeed before the Watcher has any map. It may block.
 	CheckFirstMap func(loaded *clustermap.Map) error
+	// ActivateVersion, if set, must succeed for the ClusterVersion of a map from the backend before the Watcher uses that map (R45). It may block.
+	ActivateVersion func(clusterversion.Version) error
 	// Layouts may be nil. A follower makes too few calls to the backend to notice a new layout, so its source tells it of one.
 	Layouts LayoutDirectory
 	// BaseMap, if set, is a published map. The first read fetches only what follows it, and the Watchers of one simulation share its memory.
@@ -171,6 +174,9 @@ func (w *Watcher) readNewestMap() {
 	w.mutex.Unlock()
 	known, startedAt := w.GetMap(), w.runtime.Now()
 	loaded, deltas, err := loadMapWithDeltas(w.runtime, w.store, cmp.Or(known, w.options.BaseMap))
+	if err == nil && w.options.ActivateVersion != nil {
+		err = w.options.ActivateVersion(loaded.ClusterVersion)
+	}
 	if err == nil && known == nil && w.options.CheckFirstMap != nil {
 		if err := w.options.CheckFirstMap(loaded); err != nil {
 			w.finishRead(nil, err)

@@ -11,6 +11,7 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/envelope"
 	"tenure/internal/platform/sched"
 )
@@ -24,8 +25,8 @@ const (
 // Errors of a Writer.
 var (
 	ErrDeposed = errors.New("another candidate has a higher ballot")
-	// ErrUndecodable means that nothing was stored, because readers would have refused it.
-	ErrUndecodable = errors.New("the map exceeds a limit of its decoder")
+	// ErrUndecodable means that nothing was stored, because readers would have refused it, or dropped a field (R45).
+	ErrUndecodable = errors.New("readers could not decode the whole map")
 )
 
 // Writer commits maps under one ballot. After Commit fails with another error than ErrUndecodable, it must not be used again.
@@ -104,6 +105,9 @@ func (w *Writer) Commit(next *clustermap.Map) error {
 	// The ballot names a random incarnation, so no other history has it.
 	next.SetTerm(clustermap.TermID(max(1, xxh3.HashString(w.ballot))), w.current.Version)
 	record := slices.Concat(w.unpublished, clustermap.Deltas{clustermap.ComputeDelta(w.current, next)})
+	if err := clusterversion.CheckFields(&record[len(record)-1], next.ClusterVersion); err != nil {
+		return fmt.Errorf("%w: %w", ErrUndecodable, err)
+	}
 	value, err := prepareValue(w.store, next.Version, record, new(clustermap.Deltas))
 	if err != nil {
 		return err

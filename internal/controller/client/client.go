@@ -14,6 +14,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/object"
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -102,6 +103,11 @@ func (c *Client) DeclareServerLost(name string) error {
 	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.DeclareLost, Name: name})
 }
 
+// FinalizeUpgrade activates version, after which no process that lacks it can take part in the cluster (R45).
+func (c *Client) FinalizeUpgrade(version clusterversion.Version) error {
+	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.FinalizeUpgrade, Name: "cluster", ClusterVersion: version})
+}
+
 // GetStatus returns the controller's view of the cluster.
 func (c *Client) GetStatus() (*controllerrpc.Status, error) {
 	reply, err := c.callUntil(c.runtime.Now()+c.options.RequestTimeout, controllerrpc.Request{Status: true})
@@ -132,6 +138,9 @@ func (c *Client) applyChange(caller object.Caller, change controllerrpc.Change) 
 	deadline := c.runtime.Now() + c.options.RequestTimeout
 	current, err := c.waitForVersion(1, deadline)
 	if err != nil {
+		return err
+	}
+	if err := c.endpoint.GetClusterVersion().CheckFields(&change); err != nil {
 		return err
 	}
 	change.StampedAt = caller.GetStamp(current)

@@ -82,6 +82,8 @@ func (c *Change) ListLogAttributes() []any {
 		attributes = append(attributes, c.Limits.listLogAttributes()...)
 	case CreateRole, UpdateRole:
 		attributes = append(attributes, c.Role.listLogAttributes()...)
+	case FinalizeUpgrade:
+		attributes = append(attributes, "cluster_version", c.ClusterVersion)
 	case RotateAccessKey:
 		attributes = append(attributes, "overlap", c.AccessKey.Overlap.String())
 	}

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/rpc"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:replace clustermap.Version with:uint64
+//msgp:replace clusterversion.Version with:uint16
 //msgp:replace clustermap.IncarnationID with:uint64
 //msgp:replace clustermap.ClusterTime with:int64
 //msgp:replace clustermap.Deficit with:uint8
@@ -147,6 +149,7 @@ const (
 	CreateRole
 	UpdateRole
 	DeleteRole
+	FinalizeUpgrade
 )
 
 // Change is a change of configuration. It applies at most once for each Request.ID (P4).
@@ -168,6 +171,8 @@ type Change struct {
 	AccessKey *AccessKeyChange         `msg:",omitempty"`
 	Limits    *LimitsChange            `msg:",omitempty"`
 	Role      *RoleChange              `msg:",omitempty"`
+	// ClusterVersion is the version that a FinalizeUpgrade activates.
+	ClusterVersion clusterversion.Version `msg:",omitempty"`
 	// CheckedDrains makes a DrainServer fail with ErrDrainsChanged if the map has a drained name that it lacks.
 	CheckedDrains *DrainCheck `msg:",omitempty"`
 	// IsMetadataServer is set if the caller's configuration has a metadata server named Name. The map lists one only while it runs.

@@ -4,6 +4,7 @@ package controllerrpc
 
 import (
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/clusterversion"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -282,8 +283,8 @@ func (z Announcement) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.LifecycleRules == nil {
 		zb0001Len--
@@ -309,21 +310,25 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.CheckedDrains == nil {
+	if z.ClusterVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.IsMetadataServer == false {
+	if z.CheckedDrains == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Actor == "" {
+	if z.IsMetadataServer == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Authorization == nil {
+	if z.Actor == "" {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.Authorization == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -408,6 +413,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "ClusterVersion"
+			o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint16(o, uint16(z.ClusterVersion))
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "CheckedDrains"
 			o = append(o, 0xad, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x73)
 			if z.CheckedDrains == nil {
@@ -422,17 +432,17 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "IsMetadataServer"
 			o = append(o, 0xb0, 0x49, 0x73, 0x4d, 0x65, 0x74, 0x61, 0x64, 0x61, 0x74, 0x61, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
 			o = msgp.AppendBool(o, z.IsMetadataServer)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Actor"
 			o = append(o, 0xa5, 0x41, 0x63, 0x74, 0x6f, 0x72)
 			o = msgp.AppendString(o, z.Actor)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Authorization"
 			o = append(o, 0xad, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x7a, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 			if z.Authorization == nil {
@@ -589,6 +599,16 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "ClusterVersion":
+			{
+				var zb0006 uint16
+				zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ClusterVersion")
+					return
+				}
+				z.ClusterVersion = clusterversion.Version(zb0006)
+			}
 		case "CheckedDrains":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -600,14 +620,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.CheckedDrains == nil {
 					z.CheckedDrains = new(DrainCheck)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CheckedDrains")
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CheckedDrains")
@@ -615,20 +635,20 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "DrainedNames":
-						var zb0007 uint32
-						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0008 uint32
+						zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "CheckedDrains", "DrainedNames")
 							return
 						}
-						if zb0007 > z2c18a699limitArrays {
+						if zb0008 > z2c18a699limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.CheckedDrains.DrainedNames) >= int(zb0007) {
-							z.CheckedDrains.DrainedNames = (z.CheckedDrains.DrainedNames)[:zb0007]
+						if cap(z.CheckedDrains.DrainedNames) >= int(zb0008) {
+							z.CheckedDrains.DrainedNames = (z.CheckedDrains.DrainedNames)[:zb0008]
 						} else {
-							z.CheckedDrains.DrainedNames = make([]string, zb0007)
+							z.CheckedDrains.DrainedNames = make([]string, zb0008)
 						}
 						for za0002 := range z.CheckedDrains.DrainedNames {
 							z.CheckedDrains.DrainedNames[za0002], bts, err = msgp.ReadStringBytes(bts)
@@ -711,7 +731,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.Role.Msgsize()
 	}
-	s += 14
+	s += 15 + msgp.Uint16Size + 14
 	if z.CheckedDrains == nil {
 		s += msgp.NilSize
 	} else {

@@ -10,7 +10,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/node/config"
-	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/clusterversion"
 )
 
 const (
@@ -42,6 +42,7 @@ func (s *snapshot) buildStatus() *Status {
 	status.addRolesAndHosts()
 	status.addProblems(s)
 	status.addZoneWarning()
+	status.addUpgrade(s.current)
 	status.addStopAdvice(s)
 	status.Healthy = len(status.Problems) == 0
 	return status
@@ -82,8 +83,9 @@ func (s *Status) addNodes(probed []nodeSnapshot) {
 	var windows []TrafficWindow
 	for index, source := range probed {
 		node := NodeStatus{Name: source.Name, Role: source.Role, Host: source.Host, Zone: source.Zone, Address: source.Address, Backend: source.backend}
-		if mismatch, ok := errors.AsType[*rpc.VersionError](source.err); ok {
+		if mismatch, ok := errors.AsType[*clusterversion.MismatchError](source.err); ok {
 			node.State, node.Detail = StateOtherVersion, mismatch.Error()
+			node.ClusterVersions = NodeVersions{Min: mismatch.Peer.Min, Max: mismatch.Peer.Max}
 		} else if report := source.report; source.err != nil {
 			node.State, node.Detail = StateUnreachable, source.err.Error()
 		} else {
@@ -91,7 +93,7 @@ func (s *Status) addNodes(probed []nodeSnapshot) {
 			if node.Detail != "" {
 				node.State = StateNotReady
 			}
-			node.Version, node.UptimeSeconds = report.Version, int64(report.UptimeSeconds)
+			node.Version, node.UptimeSeconds, node.ClusterVersions = report.Version, int64(report.UptimeSeconds), report.Versions
 			windows = append(windows, report.Traffic)
 			for _, peer := range report.UnreachablePeers {
 				if isRunning[peer] {

@@ -1,13 +1,10 @@
 package admin
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-
-	"tenure/internal/platform/rpc"
 )
 
 // addIdentityProblems reports the processes that were refused a name, and the settings on which the cluster and the file disagree.
@@ -46,25 +43,6 @@ func describeDifference(running, configured map[string]string) string {
 		}
 	}
 	return strings.Join(differences, "; ")
-}
-
-// addVersionProblems reports the nodes with another protocol version, and whether there is one.
-func (s *Status) addVersionProblems(nodes []nodeSnapshot) bool {
-	namesByVersion := map[rpc.VersionError][]string{}
-	for _, node := range nodes {
-		if mismatch, ok := errors.AsType[*rpc.VersionError](node.err); ok {
-			namesByVersion[*mismatch] = append(namesByVersion[*mismatch], node.Name)
-		}
-	}
-	for _, mismatch := range slices.SortedFunc(maps.Keys(namesByVersion), func(a, b rpc.VersionError) int { return a.Peer - b.Peer }) {
-		names, release := namesByVersion[mismatch], "an older"
-		if mismatch.Peer > mismatch.Local {
-			release = "a newer"
-		}
-		s.addProblem(KindVersionMismatch, names, "%s %s %s release, with protocol version %d, and this binary has %d; read the status with the binary of that release, or finish the upgrade",
-			formatNames(names), selectForm(len(names), "runs", "run"), release, mismatch.Peer, mismatch.Local)
-	}
-	return len(namesByVersion) > 0
 }
 
 // IsSettled reports whether no recovery is outstanding. Configuration mismatches last throughout a

@@ -1,8 +1,12 @@
 package admin
 
-import "tenure/internal/platform/rpc"
+import (
+	"tenure/internal/platform/clusterversion"
+	"tenure/internal/platform/rpc"
+)
 
 //go:generate go tool msgp -io=false -tests=false
+//msgp:replace clusterversion.Version with:uint16
 //msgp:limit arrays:1024 maps:1024
 
 // Every role answers these methods.
@@ -25,6 +29,7 @@ type NodeReport struct {
 	Name          string
 	Version       string
 	UptimeSeconds float64
+	Versions      NodeVersions
 	// NotReadyReason is empty if the node is ready.
 	NotReadyReason string
 	// UnreachablePeers lists the nodes that did not answer the process's ping.
@@ -37,6 +42,15 @@ type NodeReport struct {
 	LostWritesReason string
 	// Traffic is empty except on a gateway.
 	Traffic TrafficWindow
+}
+
+// NodeVersions holds the cluster versions that a process supports, and its active one, which is 0 until it has learned that.
+type NodeVersions struct {
+	Min    clusterversion.Version `json:"min"`
+	Max    clusterversion.Version `json:"max"`
+	Active clusterversion.Version `json:"active"`
+	// OlderPeerHosts has the IP addresses of the connected processes that do not support Max.
+	OlderPeerHosts []string `json:"older_peer_hosts,omitempty"`
 }
 
 // TrafficWindow counts a gateway's recent S3 requests.

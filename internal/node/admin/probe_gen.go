@@ -3,6 +3,8 @@
 package admin
 
 import (
+	"tenure/internal/platform/clusterversion"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -89,9 +91,9 @@ func (z BucketLookups) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 10
 	// string "Name"
-	o = append(o, 0x89, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x8a, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -99,6 +101,13 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "UptimeSeconds"
 	o = append(o, 0xad, 0x55, 0x70, 0x74, 0x69, 0x6d, 0x65, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x73)
 	o = msgp.AppendFloat64(o, z.UptimeSeconds)
+	// string "Versions"
+	o = append(o, 0xa8, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x73)
+	o, err = z.Versions.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Versions")
+		return
+	}
 	// string "NotReadyReason"
 	o = append(o, 0xae, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
 	o = msgp.AppendString(o, z.NotReadyReason)
@@ -175,6 +184,12 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.UptimeSeconds, bts, err = msgp.ReadFloat64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "UptimeSeconds")
+				return
+			}
+		case "Versions":
+			bts, err = z.Versions.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versions")
 				return
 			}
 		case "NotReadyReason":
@@ -303,7 +318,7 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeReport) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.StringPrefixSize + len(z.Version) + 14 + msgp.Float64Size + 15 + msgp.StringPrefixSize + len(z.NotReadyReason) + 17 + msgp.ArrayHeaderSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.StringPrefixSize + len(z.Version) + 14 + msgp.Float64Size + 9 + z.Versions.Msgsize() + 15 + msgp.StringPrefixSize + len(z.NotReadyReason) + 17 + msgp.ArrayHeaderSize
 	for za0001 := range z.UnreachablePeers {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.UnreachablePeers[za0001].Name) + 8 + msgp.StringPrefixSize + len(z.UnreachablePeers[za0001].Address)
 	}
@@ -315,6 +330,124 @@ func (z *NodeReport) Msgsize() (s int) {
 		}
 	}
 	s += 16 + msgp.Uint64Size + 17 + msgp.StringPrefixSize + len(z.LostWritesReason) + 8 + z.Traffic.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *NodeVersions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Min"
+	o = append(o, 0x84, 0xa3, 0x4d, 0x69, 0x6e)
+	o = msgp.AppendUint16(o, uint16(z.Min))
+	// string "Max"
+	o = append(o, 0xa3, 0x4d, 0x61, 0x78)
+	o = msgp.AppendUint16(o, uint16(z.Max))
+	// string "Active"
+	o = append(o, 0xa6, 0x41, 0x63, 0x74, 0x69, 0x76, 0x65)
+	o = msgp.AppendUint16(o, uint16(z.Active))
+	// string "OlderPeerHosts"
+	o = append(o, 0xae, 0x4f, 0x6c, 0x64, 0x65, 0x72, 0x50, 0x65, 0x65, 0x72, 0x48, 0x6f, 0x73, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OlderPeerHosts)))
+	for za0001 := range z.OlderPeerHosts {
+		o = msgp.AppendString(o, z.OlderPeerHosts[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NodeVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zbc86c05blimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Min":
+			{
+				var zb0002 uint16
+				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Min")
+					return
+				}
+				z.Min = clusterversion.Version(zb0002)
+			}
+		case "Max":
+			{
+				var zb0003 uint16
+				zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Max")
+					return
+				}
+				z.Max = clusterversion.Version(zb0003)
+			}
+		case "Active":
+			{
+				var zb0004 uint16
+				zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Active")
+					return
+				}
+				z.Active = clusterversion.Version(zb0004)
+			}
+		case "OlderPeerHosts":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OlderPeerHosts")
+				return
+			}
+			if zb0005 > zbc86c05blimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.OlderPeerHosts) >= int(zb0005) {
+				z.OlderPeerHosts = (z.OlderPeerHosts)[:zb0005]
+			} else {
+				z.OlderPeerHosts = make([]string, zb0005)
+			}
+			for za0001 := range z.OlderPeerHosts {
+				z.OlderPeerHosts[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OlderPeerHosts", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *NodeVersions) Msgsize() (s int) {
+	s = 1 + 4 + msgp.Uint16Size + 4 + msgp.Uint16Size + 7 + msgp.Uint16Size + 15 + msgp.ArrayHeaderSize
+	for za0001 := range z.OlderPeerHosts {
+		s += msgp.StringPrefixSize + len(z.OlderPeerHosts[za0001])
+	}
 	return
 }
 

@@ -37,6 +37,7 @@ type Status struct {
 	Problems []Problem `json:"problems"`
 	// Warnings lists what no recovery undoes, such as past events and limits that are near, so waiting for health must not depend on them.
 	Warnings []string `json:"warnings"`
+	Upgrade  Upgrade  `json:"upgrade"`
 	// Controller is empty if no controller answered. Limits, Shards, Volumes, Copies and Buckets are then unknown, and empty.
 	Controller        string             `json:"controller"`
 	MapVersion        clustermap.Version `json:"map_version"`
@@ -82,6 +83,8 @@ type NodeStatus struct {
 	Detail        string `json:"detail,omitempty"`
 	Version       string `json:"version,omitempty"`
 	UptimeSeconds int64  `json:"uptime_seconds"`
+	// ClusterVersions is zero if the node does not answer, and has no Active in StateOtherVersion.
+	ClusterVersions NodeVersions `json:"cluster_versions,omitzero"`
 	// UnreachablePeers names the running nodes that did not answer this node's ping.
 	UnreachablePeers []string `json:"unreachable_peers,omitempty"`
 	StopAdvice

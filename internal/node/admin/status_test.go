@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend/backendrpc"
-	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/clusterversion"
 )
 
 func listKinds(status *Status) (kinds []ProblemKind) {
@@ -223,13 +223,14 @@ func TestPeerSampleIsCompleteInASmallClusterAndBoundedInALargeOne(t *testing.T) 
 func TestStatusNamesAnotherProtocolVersionInPlaceOfFailures(t *testing.T) {
 	f := newFixture(t, getThreeHostShape())
 	f.controller, f.controllerErr = nil, errors.New("timeout")
+	mismatch := &clusterversion.MismatchError{Local: clusterversion.GetSupported(), Peer: clusterversion.Range{Max: 2}}
 	for index, node := range f.nodes {
-		f.nodes[index] = nodeSnapshot{Node: node.Node, err: fmt.Errorf("handshake: %w", &rpc.VersionError{Peer: 2, Local: 3})}
+		f.nodes[index] = nodeSnapshot{Node: node.Node, err: fmt.Errorf("handshake: %w", mismatch)}
 	}
 	f.stopNodes("storage-1")
 	status := f.buildStatus()
 	require.Equal(t, []ProblemKind{KindVersionMismatch, KindNodeUnreachable}, listKinds(status))
-	require.Contains(t, status.FormatProblems(), "and 9 more run an older release, with protocol version 2, and this binary has 3")
+	require.Contains(t, status.FormatProblems(), "and 9 more run an older release than this binary: the peer runs a release with protocol version 2")
 	require.Equal(t, "unknown", status.FormatHealth())
 	require.Len(t, listUnsafeNames(status), len(status.Nodes)+len(status.Hosts))
 	require.NotRegexp(t, `No known effect|class="(state )?good"`, renderPage(t, status, "/").Body.String())

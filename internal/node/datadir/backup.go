@@ -41,7 +41,8 @@ func (s *Stopped) SetBackupID(backupID string) error {
 	return s.WriteFile(BackupIDFileName, []byte(backupID+"\n"))
 }
 
-// Activate must precede the role's first write. It ends the directory's state as a copy, a part of a backup, or newly stamped.
+// Activate must precede the role's first write. It ends the directory's state as a copy, a part of a backup, or newly stamped,
+// and completes its migrations.
 func (d *Directory) Activate() error {
 	path := filepath.Dir(d.identityPath)
 	if err := AcceptCopy(path); err != nil {
@@ -50,5 +51,8 @@ func (d *Directory) Activate() error {
 	if err := os.Rename(filepath.Join(path, BackupIDFileName), filepath.Join(path, usedBackupIDFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return errors.Join(os.RemoveAll(filepath.Join(path, stampFileName)), syncPath(path))
+	if err := errors.Join(os.RemoveAll(filepath.Join(path, stampFileName)), syncPath(path)); err != nil {
+		return err
+	}
+	return RunMigrations(migrations, path, d.getIdentity, d.updateIdentity)
 }

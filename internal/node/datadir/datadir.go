@@ -16,10 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tenure/internal/cluster/identity"
+	"tenure/internal/platform/clusterversion"
 )
-
-// FormatVersion is the newest layout of a data directory that this program can open.
-const FormatVersion = 8
 
 const (
 	identityFileName = "identity.json"
@@ -37,6 +35,7 @@ var (
 	ErrInUse       = errors.New("directory is in use")
 	ErrForeign     = errors.New("data directory does not belong to this node")
 	ErrNewerFormat = errors.New("data directory has a newer format")
+	ErrOlderFormat = errors.New("data directory is too old for this release")
 )
 
 // Identity is what a data directory records about its owner.
@@ -49,6 +48,8 @@ type Identity struct {
 	Layout string `json:"layout,omitempty"`
 	// Disk is not compared with the expected value: the cluster verifies it.
 	Disk identity.Disk `json:"disk,omitzero"`
+	// MigratedFormat is 0, unless the Migration.ConvertFiles of the formats above it are pending (R46).
+	MigratedFormat int `json:"migrated_format,omitempty"`
 	// Checksum is the CRC-32C of the compact encoding without it. Files before checksumFormatVersion have none.
 	Checksum string `json:"checksum,omitempty"`
 }
@@ -75,7 +76,7 @@ func (d *Directory) Close() error { return d.lock.Close() }
 // Open locks the directory at path and verifies that it belongs to expected. It claims a missing or empty directory.
 // The caller must call Activate before it writes to ContentPath.
 func Open(path string, expected Identity) (*Directory, error) {
-	expected.FormatVersion = FormatVersion
+	expected.FormatVersion = GetFormat(clusterversion.GetSupported().Min)
 	lock, err := Lock(path)
 	if err != nil {
 		return nil, err
@@ -101,9 +102,8 @@ func ReadIdentity(path string) (found Identity, err error) {
 		return found, err
 	}
 	switch err := json.Unmarshal(encoded, &found); {
-	case found.FormatVersion > FormatVersion:
-		return found, fmt.Errorf("%w: found version %d, and this program supports up to %d; run the newer release",
-			ErrNewerFormat, found.FormatVersion, FormatVersion)
+	case found.FormatVersion > GetFormat(clusterversion.GetSupported().Max):
+		return found, found.CheckFormat(clusterversion.GetSupported())
 	case err != nil || found.FormatVersion < 1 || !found.hasValidChecksum():
 		return found, fmt.Errorf("%s is corrupt; restore it, or set the directory aside and start on an empty one, so that the node copies its data from its peers",
 			identityFileName)
@@ -118,7 +118,8 @@ func (d *Directory) verifyIdentity(path string, expected Identity) error {
 	} else if err != nil {
 		return err
 	}
-	switch lastStamp, err := readStamp(path); {
+	lastStamp, err := readStamp(path)
+	switch {
 	case err != nil:
 		return err
 	case lastStamp != nil && lastStamp.NewClusterID != found.ClusterID:
@@ -134,15 +135,25 @@ func (d *Directory) verifyIdentity(path string, expected Identity) error {
 	if model, _, _ := strings.Cut(found.Layout, "-"); model != expected.Layout {
 		return fmt.Errorf("%w: it was created for the backend model %q, and the configuration has %q; restore cluster.backend", ErrForeign, model, expected.Layout)
 	}
-	if expected.Disk, err = migrateDisk(d.ContentPath, found); err != nil {
+	d.recorded.Store(&found)
+	return d.migrateIdentity(expected.Layout, lastStamp != nil)
+}
+
+// migrateIdentity raises the format only as far as no node of an earlier release can still run in the directory's cluster (R46).
+// Releases before clusterversion.First run beside no other, and a restore has given the cluster a new ID.
+func (d *Directory) migrateIdentity(layout string, isRestored bool) (err error) {
+	next, supported := *d.recorded.Load(), clusterversion.GetSupported()
+	next.Layout = layout
+	if next.RaiseFormat(clusterversion.First, migrations); isRestored {
+		next.RaiseFormat(supported.Min, migrations)
+	}
+	if next.Disk, err = migrateDisk(d.ContentPath, next); err != nil {
 		return err
 	}
-	if expected.Checksum = expected.computeChecksum(); expected != found {
-		// The role's files of every earlier format are readable. The new version excludes the releases that cannot read what follows.
-		return d.saveIdentity(expected)
+	if err := next.CheckFormat(supported); err != nil {
+		return err
 	}
-	d.recorded.Store(&found)
-	return nil
+	return d.updateIdentity(func(current *Identity) { *current = next })
 }
 
 func (d *Directory) claimDirectory(path string, owner Identity) error {
@@ -157,7 +168,8 @@ func (d *Directory) claimDirectory(path string, owner Identity) error {
 			return fmt.Errorf("%w: it holds %q and no %s; set data_dir to an empty directory", ErrForeign, name, identityFileName)
 		}
 	}
-	return d.saveIdentity(owner)
+	d.recorded.Store(new(Identity))
+	return d.updateIdentity(func(current *Identity) { *current = owner })
 }
 
 // Lock creates the directory at path if necessary, and excludes other processes

@@ -67,7 +67,7 @@ func TestOpenMigratesFormat1(t *testing.T) {
 	require.NoError(t, directory.Close())
 	encoded, err := os.ReadFile(filepath.Join(path, identityFileName))
 	require.NoError(t, err)
-	require.Contains(t, string(encoded), fmt.Sprintf(`"format_version": %d`, FormatVersion))
+	require.Contains(t, string(encoded), fmt.Sprintf(`"format_version": %d`, firstRangedFormat))
 }
 
 func TestDirectoryWhoseFilesWereSetAsideIsEmpty(t *testing.T) {

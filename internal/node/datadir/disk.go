@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"tenure/internal/cluster/identity"
+	"tenure/internal/platform/clusterversion"
 )
 
 // GetDisk implements identity.Store.
@@ -14,15 +15,18 @@ func (d *Directory) GetDisk() identity.Disk { return d.recorded.Load().Disk }
 
 // SaveDisk implements identity.Store.
 func (d *Directory) SaveDisk(disk identity.Disk) error {
-	next := *d.recorded.Load()
-	next.Disk = disk
-	return d.saveIdentity(next)
+	return d.updateIdentity(func(next *Identity) { next.Disk = disk })
 }
 
-func (d *Directory) saveIdentity(next Identity) error {
+// updateIdentity durably replaces the identity by the result of edit, unless that is equal.
+func (d *Directory) updateIdentity(edit func(next *Identity)) error {
 	d.saveMutex.Lock()
 	defer d.saveMutex.Unlock()
-	next.Checksum = next.computeChecksum()
+	next := *d.recorded.Load()
+	edit(&next)
+	if next.Checksum = next.computeChecksum(); next == *d.recorded.Load() {
+		return nil
+	}
 	if err := WriteJSON(d.identityPath, next); err != nil {
 		return err
 	}
@@ -37,11 +41,9 @@ func migrateDisk(contentPath string, found Identity) (identity.Disk, error) {
 		defer content.Close()
 		_, err = content.Readdirnames(1)
 	}
-	switch {
-	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF):
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 		return identity.Disk{}, nil // The identity has outlasted the data that it described.
-	case found.FormatVersion == 1:
-		return identity.Disk{Joined: true, Registered: true}, err
 	}
+	found.RaiseFormat(clusterversion.First, migrations)
 	return found.Disk, err
 }

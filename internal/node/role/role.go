@@ -110,6 +110,7 @@ func StartFollower(ctx context.Context, environment Environment, options Options
 }
 
 func getWatcherOptions(environment Environment, options Options) mapstore.Options {
+	options.Watcher.ActivateVersion = environment.Endpoint.GetClusterVersion().Activate
 	if options.Watcher.Exit = environment.Exit; environment.BackendClient != nil {
 		options.Watcher.Layouts = environment.BackendClient.GetDirectory()
 	}

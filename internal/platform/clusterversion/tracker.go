@@ -47,10 +47,19 @@ func (t *Tracker) GetSupported() Range { return t.options.Supported }
 func (t *Tracker) GetActive() Version { return Version(t.active.Load()) }
 
 // IsActive reports whether the process may send and store the formats of version. The result can only change to true.
-func (t *Tracker) IsActive(version Version) bool { return version <= max(t.GetActive(), t.options.Supported.Min) }
+func (t *Tracker) IsActive(version Version) bool {
+	return version <= max(t.GetActive(), t.options.Supported.Min)
+}
+
+// CheckFields is the function CheckFields for the formats that the process may use.
+func (t *Tracker) CheckFields(value any) error {
+	return CheckFields(value, max(t.GetActive(), t.options.Supported.Min))
+}
 
 // GetOffer returns the process's part of a handshake.
-func (t *Tracker) GetOffer() Offer { return Offer{Supported: t.options.Supported, Active: t.GetActive()} }
+func (t *Tracker) GetOffer() Offer {
+	return Offer{Supported: t.options.Supported, Active: t.GetActive()}
+}
 
 // GetRefusal returns why the process cannot take part in the cluster, or nil.
 func (t *Tracker) GetRefusal() error {

@@ -62,7 +62,9 @@ type MismatchError struct {
 }
 
 // IsLocalOlder reports whether this process has the older release.
-func (e *MismatchError) IsLocalOlder() bool { return e.Local.Max < max(e.Active, e.Peer.Min) || e.Local.Max < e.Peer.Max }
+func (e *MismatchError) IsLocalOlder() bool {
+	return e.Local.Max < max(e.Active, e.Peer.Min) || e.Local.Max < e.Peer.Max
+}
 
 func (e *MismatchError) Error() string {
 	switch {

@@ -11,6 +11,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/sched"
 )
 
@@ -97,6 +98,8 @@ type Transport interface {
 	// ProbeHost reports whether the kernel at peer's address has left a new connection unanswered for timeout. The kernel of a paused
 	// or starved process answers, and so does a refusal. It never blocks, and done follows the rules of Call.Done.
 	ProbeHost(peer Peer, timeout time.Duration, done func(isSilent bool))
+	// GetClusterVersion returns the process's Tracker. Each request and reply raises the receiver's to the sender's version before it is handled (R45).
+	GetClusterVersion() *clusterversion.Tracker
 }
 
 // Endpoint is a process's access to other nodes.
@@ -104,6 +107,9 @@ type Endpoint struct {
 	Runtime   sched.Runtime
 	Transport Transport
 }
+
+// GetClusterVersion returns the Tracker that says which formats the process may send and store.
+func (e Endpoint) GetClusterVersion() *clusterversion.Tracker { return e.Transport.GetClusterVersion() }
 
 // GetHealth returns the Health of peer, which the caller may keep.
 func (e Endpoint) GetHealth(peer Peer) *Health { return e.Transport.GetHealth(peer) }

@@ -7,6 +7,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -144,8 +145,10 @@ type callInFlight struct {
 	caller, callee *Process
 	call           rpc.Call
 	request        []byte
-	timeout        timer
-	health         *rpc.Health
+	// requestVersion and replyVersion are the cluster versions that their senders had activated.
+	requestVersion, replyVersion clusterversion.Version
+	timeout                      timer
+	health                       *rpc.Health
 	// deadline is on the callee's clock. It counts from the request's arrival, since a real
 	// connection may not notice a delay in the network, so requests still execute arbitrarily late.
 	deadline time.Duration
@@ -171,7 +174,7 @@ func (p *Process) Send(call rpc.Call) {
 	if s.network.observer != nil && !p.isCrashed {
 		s.network.observer(Message{Source: p, Destination: call.Peer.Address, Method: call.Method, Lane: call.Lane})
 	}
-	c := &callInFlight{caller: p, call: call, request: encodeMessage(call.Message), health: p.GetHealth(call.Peer)}
+	c := &callInFlight{caller: p, call: call, request: p.encodeMessage(call.Message), requestVersion: p.versions.GetActive(), health: p.GetHealth(call.Peer)}
 	c.call.Message = nil
 	c.health.RecordStart(call.Method, call.Lane)
 	c.timeout.step = step{process: p, callback: func() { c.fail(rpc.ErrTimeout) }}
@@ -220,6 +223,10 @@ func (c *callInFlight) deliverRequest() {
 }
 
 func (c *callInFlight) callHandler() {
+	if c.requestVersion > c.callee.versions.GetActive() {
+		c.callee.activateVersion(c.requestVersion, c.callHandler, func(error) { c.Respond(nil, nil, rpc.ErrDisconnected) })
+		return
+	}
 	handler := c.callee.handlers[c.call.Method]
 	if c.callee.Now() > c.deadline {
 		c.Respond(nil, nil, rpc.ErrTimeout)
@@ -245,7 +252,7 @@ func (c *callInFlight) Respond(message msgp.Marshaler, attachment *buffer.Buffer
 	if c.isAnswered {
 		panic(fmt.Sprintf("simulator: process %q responded twice to method %d", callee.name, c.call.Method))
 	}
-	c.isAnswered = true
+	c.isAnswered, c.replyVersion = true, callee.versions.GetActive()
 	last := len(callee.openRequests) - 1
 	callee.openRequests[c.index] = callee.openRequests[last]
 	callee.openRequests[c.index].index = c.index
@@ -255,16 +262,31 @@ func (c *callInFlight) Respond(message msgp.Marshaler, attachment *buffer.Buffer
 		return
 	}
 	attachment.Retain()
-	c.sendReply(encodeMessage(message), attachment, nil)
+	c.sendReply(callee.encodeMessage(message), attachment, nil)
 }
 
 func (c *callInFlight) sendReply(reply []byte, attachment *buffer.Buffer, err error) {
 	c.caller.simulator.MixTrace(uint64(len(reply)))
-	c.transmitToCaller(len(reply)+len(attachment.GetBytes()), func() {
-		if c.health.RecordFrame(); c.finish(nil) {
-			c.call.Done(reply, copyAttachment(attachment), err)
-			poisonMessage(reply)
+	c.transmitToCaller(len(reply)+len(attachment.GetBytes()), func() { c.receiveReply(reply, attachment, err) })
+}
+
+func (c *callInFlight) receiveReply(reply []byte, attachment *buffer.Buffer, err error) {
+	if c.replyVersion > c.caller.versions.GetActive() {
+		c.caller.activateVersion(c.replyVersion, func() { c.receiveReply(reply, attachment, err) }, c.fail)
+	} else if c.health.RecordFrame(); c.finish(nil) {
+		c.call.Done(reply, copyAttachment(attachment), err)
+		poisonMessage(reply)
+	}
+}
+
+// activateVersion delays a message until the process has activated its version, which may wait for a disk (R45).
+func (p *Process) activateVersion(version clusterversion.Version, handleMessage func(), refuseMessage func(error)) {
+	p.Go(func() {
+		callback := handleMessage
+		if err := p.versions.Activate(version); err != nil {
+			callback = func() { refuseMessage(fmt.Errorf("%w: %w", rpc.ErrDisconnected, err)) }
 		}
+		p.simulator.startTimer(&timer{step: step{process: p, callback: callback}}, 0)
 	})
 }
 
@@ -293,11 +315,15 @@ func (c *callInFlight) finish(err error) bool {
 	return true
 }
 
-func encodeMessage(message msgp.Marshaler) []byte {
+// encodeMessage panics if message has a field that the process's active version does not permit.
+func (p *Process) encodeMessage(message msgp.Marshaler) []byte {
 	if message == nil {
 		return nil
 	}
 	encoded, err := message.MarshalMsg(nil)
+	if active := p.versions.GetActive(); err == nil && active < p.versions.GetSupported().Max {
+		err = p.versions.CheckFields(message)
+	}
 	if err != nil {
 		panic(fmt.Sprintf("simulator: encode %T: %v", message, err))
 	}

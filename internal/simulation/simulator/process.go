@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -33,6 +34,7 @@ type Process struct {
 	clockRate                float64
 	wallClockOffset          time.Duration
 
+	versions *clusterversion.Tracker
 	handlers map[rpc.MethodID]rpc.Handler
 	// openRequests holds the received requests that have no response yet.
 	openRequests []*callInFlight
@@ -56,10 +58,19 @@ func (s *Simulator) StartPeer(peer rpc.Peer) *Process {
 		clockBaseTime: s.now, clockRate: 1, handlers: map[rpc.MethodID]rpc.Handler{},
 	}
 	process.HealthTable = rpc.NewHealthTable(process, process)
+	process.SetVersionOptions(clusterversion.Options{Supported: clusterversion.GetSupported(), Active: clusterversion.Latest})
 	s.processes = append(s.processes, process)
 	s.network.listeners[name] = process
 	return process
 }
+
+// SetVersionOptions replaces the default, with which clusterversion.Latest is active. It must precede the process's first call.
+func (p *Process) SetVersionOptions(options clusterversion.Options) {
+	p.versions = clusterversion.NewTracker(p, options)
+}
+
+// GetClusterVersion implements rpc.Transport.
+func (p *Process) GetClusterVersion() *clusterversion.Tracker { return p.versions }
 
 // GetName returns the process's name, or "" for a nil Process.
 func (p *Process) GetName() string {

@@ -14,6 +14,7 @@ import (
 	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/extent"
@@ -28,6 +29,8 @@ type immediateTransport struct {
 }
 
 func (*immediateTransport) Handle(rpc.MethodID, rpc.Handler) {}
+
+func (*immediateTransport) GetClusterVersion() *clusterversion.Tracker { return nil }
 
 func (t *immediateTransport) Send(call rpc.Call) {
 	if call.Attachment != nil {

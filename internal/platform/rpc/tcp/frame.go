@@ -9,11 +9,12 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/rpc"
 )
 
 const (
-	headerBytes = 28
+	headerBytes = 30
 	// noAttachment is the attachment length that distinguishes a nil attachment from an empty one.
 	noAttachment = ^uint32(0)
 )
@@ -36,6 +37,8 @@ type frameHeader struct {
 	tag    uint32
 	// time is a request's deadline on the sender's clock.
 	time time.Duration
+	// clusterVersion is the sender's active one, or 0.
+	clusterVersion clusterversion.Version
 }
 
 // frame is one received request or reply.
@@ -57,6 +60,7 @@ func appendFrame(data []byte, header frameHeader, message msgp.Marshaler, attach
 	data = binary.LittleEndian.AppendUint32(data, attachmentLength)
 	data = binary.LittleEndian.AppendUint32(data, 0)
 	data = binary.LittleEndian.AppendUint64(data, uint64(header.time))
+	data = binary.LittleEndian.AppendUint16(data, uint16(header.clusterVersion))
 	if message != nil {
 		var err error
 		if data, err = message.MarshalMsg(data); err != nil {

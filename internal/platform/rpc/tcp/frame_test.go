@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/clusterversion"
 )
 
 type rawMessage []byte
@@ -25,7 +26,8 @@ func (f frameHandlerFunc) handleFrame(received frame) error { return f(received)
 
 // readFrames calls deliver for each frame of source until either fails.
 func readFrames(source io.Reader, deliver frameHandlerFunc) error {
-	return (&frameReader{source: blockingSource{source}, allocateAttachment: buffer.Allocate}).readFrames(deliver)
+	acceptVersion := func(clusterversion.Version) error { return nil }
+	return (&frameReader{source: blockingSource{source}, allocateAttachment: buffer.Allocate, activateVersion: acceptVersion}).readFrames(deliver)
 }
 
 // FuzzReadFrames checks that the frames accepted from any input encode to a prefix of that input.
@@ -38,6 +40,7 @@ func FuzzReadFrames(f *testing.F) {
 		queue := sendQueue{transport: &Transport{}}
 		require.Error(t, readFrames(iotest.HalfReader(bytes.NewReader(input)), func(received frame) error {
 			require.Error(t, decodeError(received.message))
+			queue.transport.options.ClusterVersion = clusterversion.NewTracker(nil, clusterversion.Options{Active: received.clusterVersion})
 			require.NoError(t, queue.enqueueLocked(received.frameHeader, rawMessage(received.message), received.attachment))
 			return nil
 		}))
@@ -47,7 +50,7 @@ func FuzzReadFrames(f *testing.F) {
 
 // FuzzAuthenticate checks that no input authenticates a peer that lacks the secret.
 func FuzzAuthenticate(f *testing.F) {
-	f.Add(append([]byte(magic+"\x01\x00"), make([]byte, 2*nonceBytes)...))
+	f.Add(append([]byte(magic+"\x0b\x00"), make([]byte, 2*nonceBytes+destinationBytes)...))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		require.Error(t, authenticate(bytes.NewBuffer(input), []byte("secret"), sideServer, testDestination))
 	})

@@ -10,11 +10,9 @@ import (
 	"io"
 	"strings"
 
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/rpc"
 )
-
-// ProtocolVersion covers the frames and every message. Nodes with different versions refuse each other.
-const ProtocolVersion = 11
 
 const (
 	magic = "TENURE"
@@ -23,6 +21,8 @@ const (
 	helloBytes = len(magic) + 2 + nonceBytes
 	// nameBytes is the size of the field for a cluster ID or node name. The configuration allows 32 bytes.
 	nameBytes = 64
+	// destinationBytes holds two names, and the three versions of a clusterversion.Offer.
+	destinationBytes = 2*nameBytes + 6
 )
 
 // ErrRejected means that the two ends of a connection have incompatible names, secrets, certificates or versions.
@@ -41,23 +41,30 @@ type destination struct {
 	// origin is set by the client side, and acceptsOrigin, which may be nil, by the server side.
 	origin        origin
 	acceptsOrigin func(origin) bool
+	// offer is the sender's. acceptOffer, which may be nil, receives that of an authenticated peer.
+	offer       clusterversion.Offer
+	acceptOffer func(clusterversion.Offer) error
 }
 
 func (d destination) encode() []byte {
 	encoded := make([]byte, 2*nameBytes)
 	copy(encoded[:nameBytes], d.clusterID)
 	copy(encoded[nameBytes:], d.nodeName)
+	encoded, _ = binary.Append(encoded, binary.LittleEndian, d.offer) // An Offer has a fixed size.
 	return encoded
 }
 
 func decodeDestination(encoded []byte) destination {
-	return destination{clusterID: strings.TrimRight(string(encoded[:nameBytes]), "\x00"), nodeName: strings.TrimRight(string(encoded[nameBytes:]), "\x00")}
+	decodeName := func(offset int) string { return strings.TrimRight(string(encoded[offset:offset+nameBytes]), "\x00") }
+	decoded := destination{clusterID: decodeName(0), nodeName: decodeName(nameBytes)}
+	_, _ = binary.Decode(encoded[2*nameBytes:], binary.LittleEndian, &decoded.offer)
+	return decoded
 }
 
 // authenticate proves to each end that the other knows secret and expects the same destination (R23).
 // Both ends send a hello, and then the destination with an HMAC of their own side, both hellos and the destination.
 func authenticate(connection io.ReadWriter, secret []byte, local side, expected destination) error {
-	localHello := append(binary.LittleEndian.AppendUint16([]byte(magic), ProtocolVersion), make([]byte, nonceBytes)...)
+	localHello := append(binary.LittleEndian.AppendUint16([]byte(magic), uint16(expected.offer.Supported.Max)), make([]byte, nonceBytes)...)
 	_, _ = rand.Read(localHello[helloBytes-nonceBytes:]) // rand.Read never fails.
 	copy(localHello[helloBytes-originBytes:], expected.origin[:])
 	remoteHello, err := exchangeBytes(connection, localHello)
@@ -67,8 +74,9 @@ func authenticate(connection io.ReadWriter, secret []byte, local side, expected 
 	if string(remoteHello[:len(magic)]) != magic {
 		return fmt.Errorf("%w: the peer is not a Tenure node, or only one of the two nodes uses TLS", ErrRejected)
 	}
-	if version := binary.LittleEndian.Uint16(remoteHello[len(magic):]); version != ProtocolVersion {
-		return fmt.Errorf("%w: %w", ErrRejected, &rpc.VersionError{Peer: int(version), Local: ProtocolVersion})
+	// A later release that changes the rest of the handshake chooses its form by the lower of the two hellos' versions.
+	if version := clusterversion.Version(binary.LittleEndian.Uint16(remoteHello[len(magic):])); version < clusterversion.First {
+		return fmt.Errorf("%w: %w", ErrRejected, &clusterversion.MismatchError{Local: expected.offer.Supported, Peer: clusterversion.Range{Max: version}})
 	}
 	if expected.acceptsOrigin != nil && !expected.acceptsOrigin(origin(remoteHello[helloBytes-originBytes:])) {
 		expected.nodeName += unrelatedSuffix
@@ -86,7 +94,7 @@ func exchangeProofs(connection io.ReadWriter, secret []byte, local side, expecte
 	if err != nil {
 		return err
 	}
-	remoteNames, remoteProof := received[:2*nameBytes], received[2*nameBytes:]
+	remoteNames, remoteProof := received[:destinationBytes], received[destinationBytes:]
 	isProven := hmac.Equal(remoteProof, computeProof(secret, remote, remoteHello, localHello, remoteNames))
 	switch found := decodeDestination(remoteNames); {
 	case found.clusterID != expected.clusterID && isProven && local == sideClient: // One of the two clusters was restored from the other.
@@ -95,15 +103,24 @@ func exchangeProofs(connection io.ReadWriter, secret []byte, local side, expecte
 		return fmt.Errorf("%w: the peer has cluster.id %q, expected %q", ErrRejected, found.clusterID, expected.clusterID)
 	case !isProven:
 		return fmt.Errorf("%w: the peer has a different cluster.secret", ErrRejected)
-	case found.nodeName == expected.nodeName:
-		return nil
-	case found.nodeName == rpc.AnyNodeName || expected.nodeName == rpc.AnyNodeName:
-		return nil
+	case found.nodeName == expected.nodeName, found.nodeName == rpc.AnyNodeName || expected.nodeName == rpc.AnyNodeName:
+		return expected.checkOffer(found.offer)
 	case local == sideClient:
 		return fmt.Errorf("%w: %w: %q answers in place of %q", ErrRejected, rpc.ErrWrongNode, found.nodeName, expected.nodeName)
 	default:
 		return fmt.Errorf("%w: the connection is meant for node %q, and this is node %q", ErrRejected, found.nodeName, expected.nodeName)
 	}
+}
+
+// checkOffer follows the other checks, so that only a process of the same cluster changes the active version or ends this process (R45).
+func (d destination) checkOffer(peer clusterversion.Offer) error {
+	if d.acceptOffer == nil {
+		return nil
+	}
+	if err := d.acceptOffer(peer); err != nil {
+		return fmt.Errorf("%w: %w", ErrRejected, err)
+	}
+	return nil
 }
 
 // exchangeBytes sends data, and receives as many bytes.

@@ -83,6 +83,7 @@ func (q *sendQueue) isFullLocked(isLiveness bool) bool {
 // enqueueLocked encodes one frame. The queue must not be closed.
 func (q *sendQueue) enqueueLocked(header frameHeader, message msgp.Marshaler, attachment *buffer.Buffer) error {
 	start := len(q.batch.encoded)
+	header.clusterVersion = q.transport.options.ClusterVersion.GetActive()
 	encoded, err := appendFrame(q.batch.encoded, header, message, attachment)
 	if err != nil {
 		return err
@@ -164,9 +165,10 @@ func (q *sendQueue) readInput(local connectionSide) error {
 	if q.reader.source == nil {
 		opened, err := local.openStream()
 		if err != nil {
+			q.transport.olderPeers.Delete(q.socket)
 			return err
 		}
-		q.reader = frameReader{source: opened.frameSource, allocateAttachment: local.allocateAttachment}
+		q.reader = frameReader{source: opened.frameSource, allocateAttachment: local.allocateAttachment, activateVersion: q.activateVersion}
 		q.transport.counters.openConnections.Add(1)
 		q.mutex.Lock()
 		q.destination = opened
@@ -176,6 +178,7 @@ func (q *sendQueue) readInput(local connectionSide) error {
 	err := q.reader.readFrames(local)
 	if err != nil {
 		q.transport.counters.openConnections.Add(-1)
+		q.transport.olderPeers.Delete(q.socket)
 	}
 	return err
 }

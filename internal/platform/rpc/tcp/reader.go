@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/rpc"
 )
 
@@ -40,6 +41,9 @@ type frameReader struct {
 	storage, unread []byte
 	// shortReadCount is the number of further reads that end after shortReadBytes.
 	shortReadCount int
+	// activateVersion has succeeded for activeVersion.
+	activateVersion func(clusterversion.Version) error
+	activeVersion   clusterversion.Version
 }
 
 // readFrames passes each frame to handler. It returns nil once the source is drained between two frames.
@@ -52,6 +56,9 @@ func (r *frameReader) readFrames(handler frameHandler) error {
 	}()
 	for r.storage = pooled.Bytes; len(r.unread) > 0 || !r.source.IsDrained(); {
 		received, largeMessage, err := r.readFrame()
+		if err == nil && received.clusterVersion > r.activeVersion {
+			r.activeVersion, err = received.clusterVersion, r.activateVersion(received.clusterVersion) // R45
+		}
 		if err != nil {
 			received.attachment.Release()
 			return err
@@ -72,6 +79,7 @@ func (r *frameReader) readFrame() (received frame, largeMessage *buffer.Buffer, 
 	}
 	received.frameHeader = frameHeader{
 		callID: binary.LittleEndian.Uint64(header), tag: binary.LittleEndian.Uint32(header[8:]), time: time.Duration(binary.LittleEndian.Uint64(header[20:])),
+		clusterVersion: clusterversion.Version(binary.LittleEndian.Uint16(header[28:])),
 	}
 	attachmentLength, messageLength := binary.LittleEndian.Uint32(header[12:]), binary.LittleEndian.Uint32(header[16:])
 	if messageLength > rpc.MaxPayloadBytes || (attachmentLength > rpc.MaxPayloadBytes && attachmentLength != noAttachment) {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/rpc"
 )
@@ -46,6 +47,8 @@ func (t *Transport) openStream(socket *eventloop.Connection, local side, expecte
 		connection = &stream{session, session, session.writeSegments}
 	}
 	if err == nil {
+		expected.offer = t.options.ClusterVersion.GetOffer()
+		expected.acceptOffer = func(peer clusterversion.Offer) error { return t.acceptOffer(socket, local, peer) }
 		err = authenticate(connection, t.options.Secret, local, expected)
 	}
 	if err != nil {

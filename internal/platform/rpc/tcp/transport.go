@@ -22,6 +22,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/time/rate"
 
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/logging"
 	"tenure/internal/platform/rpc"
@@ -48,6 +49,8 @@ type Options struct {
 	ConfiguredPeers []rpc.Peer
 	// Secret authenticates both ends of every connection.
 	Secret []byte
+	// ClusterVersion may be nil for a process without a disk that need not exit if it is too old.
+	ClusterVersion *clusterversion.Tracker
 	// TLS, if not nil, encrypts every connection. It is used for both the client and the server side.
 	TLS *tls.Config
 	// SourceIP, if set, is the local address of outgoing connections.
@@ -142,11 +145,13 @@ type Transport struct {
 	// acceptedCounts holds the number of accepted connections of each loop.
 	acceptedCounts [sched.MaxLoopCount]atomic.Int64
 	handshakeCount atomic.Int64
-	dialLimiter    *rate.Limiter
-	resolver       resolver
-	warnings       logging.Limiter
-	counters       counters
-	timings        timingTable
+	// olderPeers has the host of each accepted connection whose peer supports only lower versions, by *eventloop.Connection.
+	olderPeers  sync.Map
+	dialLimiter *rate.Limiter
+	resolver    resolver
+	warnings    logging.Limiter
+	counters    counters
+	timings     timingTable
 }
 
 var errClosed = fmt.Errorf("%w: the transport is closed", rpc.ErrDisconnected)
@@ -155,6 +160,9 @@ var errClosed = fmt.Errorf("%w: the transport is closed", rpc.ErrDisconnected)
 func New(loops *eventloop.Pool, options Options, logger *slog.Logger) *Transport {
 	if len(options.Secret) == 0 {
 		panic("tcp: Options.Secret is empty")
+	}
+	if options.ClusterVersion == nil {
+		options.ClusterVersion = clusterversion.NewTracker(loops, clusterversion.Options{Supported: clusterversion.GetSupported()})
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	transport := &Transport{options: options, loops: loops, logger: logger, ctx: ctx, cancel: cancel, timings: newTimingTable(options.TimedMethods)}

@@ -19,6 +19,7 @@ import (
 
 	"tenure/internal/node/certificate"
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/eventloop/eventlooptest"
 	"tenure/internal/platform/rpc"
@@ -46,7 +47,7 @@ var (
 	otherMethod = rpc.NewMethod[testMessage, testMessage]("test.other", rpc.LaneInteractive)
 )
 
-var testDestination = destination{clusterID: "test-cluster", nodeName: "test-node"}
+var testDestination = destination{clusterID: "test-cluster", nodeName: "test-node", offer: clusterversion.Offer{Supported: clusterversion.GetSupported()}}
 
 type testNode struct {
 	rpc.Endpoint
@@ -228,13 +229,13 @@ func TestIncompatiblePeersAreRejected(t *testing.T) {
 	}
 }
 
-func TestOtherProtocolVersionIsRejected(t *testing.T) {
+func TestReleaseWithoutVersionRangeIsRejected(t *testing.T) {
 	peer := listenRaw(t, func(socket net.Conn) {
-		_, _ = socket.Write(append([]byte(magic+"\x63\x00"), make([]byte, nonceBytes)...))
+		_, _ = socket.Write(append([]byte(magic+"\x0a\x00"), make([]byte, nonceBytes)...))
 	})
 	err := startNode(t).callEcho(peer)
 	require.ErrorIs(t, err, ErrRejected)
-	require.ErrorContains(t, err, "protocol version 99")
+	require.ErrorContains(t, err, "protocol version 10")
 }
 
 func TestReflectedHandshakeIsRejected(t *testing.T) {
