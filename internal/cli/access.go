@@ -64,12 +64,13 @@ func listBuckets(header string, printRows func(c adminContext, bucket clustermap
 
 func newRuleCommand() *cobra.Command {
 	set := &cobra.Command{
-		Use: "set BUCKET[/PREFIX] create-only|content-addressed|conditional-only|patch-or-conditional", Short: "Restrict writes to the keys with a prefix",
-		Args: requireArguments(2),
+		Use:   "set BUCKET[/PREFIX] create-only|content-addressed|bazel-cache|conditional-only|patch-or-conditional",
+		Short: "Restrict writes to the keys with a prefix", Args: requireArguments(2),
 		Long: `Restrict writes to the keys with a prefix. Every owner enforces the rule when the command returns.
 
 create-only           an object never changes; only an administrator, expiry or eviction deletes it
 content-addressed     the same, and the last segment of a key must be the SHA-256 of its bytes
+bazel-cache           each cas/ is content-addressed, and a hit in ac/ needs and prolongs every blob that it names
 conditional-only      every write and delete needs If-Match: ETAG or If-None-Match: *
 patch-or-conditional  the same, but a patch needs no condition`,
 	}
@@ -89,7 +90,7 @@ patch-or-conditional  the same, but a patch needs no condition`,
 func setWriteRule(c adminContext) error {
 	kind := clustermap.ParseWriteRuleKind(c.arguments[1])
 	if !kind.IsValid() {
-		return fmt.Errorf("rule %q is invalid; use create-only, content-addressed, conditional-only or patch-or-conditional", c.arguments[1])
+		return fmt.Errorf("rule %q is invalid; use create-only, content-addressed, bazel-cache, conditional-only or patch-or-conditional", c.arguments[1])
 	}
 	return changeScope(c, "rule", "rule", func(bucket, prefix string) error {
 		return c.ControllerClient.SetWriteRule(object.Caller{}, bucket, clustermap.WriteRule{Prefix: prefix, Kind: kind})

@@ -5,11 +5,28 @@ import (
 	"strings"
 	"time"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 )
 
 // bucketLifetimeRuleID stands for BucketLimits.ExpireAfter, which is no lifecycle rule.
 const bucketLifetimeRuleID = "expire-after"
+
+// FindKnownBucket returns the bucket in the known map, or nil. It reads no newer map.
+func (g *Gateway) FindKnownBucket(name string) *clustermap.Bucket {
+	if current := g.watcher.GetMap(); current != nil {
+		return g.bucketIndex.FindBucket(current, name)
+	}
+	return nil
+}
+
+// GetClusterTime returns that of the known map, or 0 if there is none.
+func (g *Gateway) GetClusterTime() clustermap.ClusterTime {
+	if current := g.watcher.GetMap(); current != nil {
+		return current.ClusterTime
+	}
+	return 0
+}
 
 // FindLifetime returns the shortest lifetime that the known map gives to the object name, or to an upload of it. It reads no newer map.
 func (g *Gateway) FindLifetime(name object.Name, isUpload bool) (lifetime object.Lifetime) {

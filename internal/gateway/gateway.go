@@ -217,7 +217,7 @@ func (g *Gateway) waitForBucketChange(name string, deadline time.Duration) error
 // callOwner sends a read to the owner of name. It first admits the read, if request has a Permit.
 func (g *Gateway) callOwner(name object.Name, request *metadatarpc.Request) (reply *metadatarpc.Reply, err error) {
 	err = g.runInBucket(name.Bucket, func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error) {
-		if err := g.admitRead(request, bucket, name.Key); err != nil {
+		if err := g.admitRead(request, bucket, name.Key, false); err != nil {
 			return false, err
 		}
 		defer request.Permit.Release()
@@ -228,11 +228,13 @@ func (g *Gateway) callOwner(name object.Name, request *metadatarpc.Request) (rep
 }
 
 // admitRead directs request to key in bucket, and acquires its Permit if it has one.
-func (g *Gateway) admitRead(request *metadatarpc.Request, bucket clustermap.BucketID, key string) error {
+func (g *Gateway) admitRead(request *metadatarpc.Request, bucket clustermap.BucketID, key string, isAdmitted bool) error {
 	permit := request.Permit
 	if request.Bucket, request.Key = bucket, key; permit == nil {
 		return nil
 	}
-	permit.Destination = (*readDestination)(g.admission.findShard(bucket, key))
+	if permit.Destination = (*readDestination)(g.admission.findShard(bucket, key)); isAdmitted {
+		return g.continueRequest(permit, request.Client)
+	}
 	return g.admitRequest(permit, request.Client, permit.Cost)
 }

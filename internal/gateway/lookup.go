@@ -21,6 +21,8 @@ type pendingLookup struct {
 	receiver sched.Receiver[*object.Object]
 	request  metadatarpc.Request
 	permit   flow.Permit
+	// isAdmitted is set for a further lookup of a request that the flow control has admitted.
+	isAdmitted bool
 }
 
 // HeadObject is LookUpObject as a step of a request that is already admitted.
@@ -46,6 +48,7 @@ func (g *Gateway) LookUpObject(input object.LookupInput) (*object.Object, error)
 func (g *Gateway) StartLookup(input object.LookupInput, receiver sched.Receiver[*object.Object]) {
 	lookup := g.newLookup(&input, receiver)
 	lookup.request.Permit, lookup.permit.Tenant, lookup.permit.Cost = &lookup.permit, flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket}, 1
+	lookup.isAdmitted = input.IsAdmitted
 	lookup.sendRequest()
 }
 
@@ -63,7 +66,7 @@ func (l *pendingLookup) sendRequest() {
 	g := l.gateway
 	bucket, err := g.resolveBucket(l.name.Bucket)
 	if err == nil {
-		err = g.admitRead(&l.request, bucket.ID, l.name.Key)
+		err = g.admitRead(&l.request, bucket.ID, l.name.Key, l.isAdmitted)
 	}
 	if err != nil {
 		l.finishLookup(nil, err)
@@ -111,7 +114,7 @@ func (l *pendingLookup) decodeVersion(reply *metadatarpc.Reply) (*object.Object,
 		pieces  [1]object.Piece
 	})
 	version := &storage.version
-	version.Writer, version.Pieces = reply.Writer, storage.pieces[:0]
+	version.Writer, version.Pieces, version.IsEvictable = reply.Writer, storage.pieces[:0], reply.IsEvictable
 	if _, err := version.UnmarshalMsg(reply.Object); err != nil {
 		return nil, fmt.Errorf("decode the entry of bucket=%q key=%q: %w", l.name.Bucket, l.name.Key, err)
 	}

@@ -35,6 +35,9 @@ func (g *Gateway) StartPut(input *object.PutInput, receiver sched.Receiver[objec
 		return
 	}
 	write.putState, write.Object.Attributes.Headers = putState{gateway: g, input: input, receiver: receiver}, input.Headers
+	if input.HasOpaqueETag {
+		write.Object.ETag.Suffix = 1
+	}
 	switch {
 	case !write.isRefused() && g.reserveReplaceBuffer(input):
 		write.finishPut(g.putReplace(write, input))

@@ -229,8 +229,9 @@ func TestRefreshOutlivesTheCutoffOnlyIfItIsDecidedFirst(t *testing.T) {
 		f.setGroups("")
 		var hits []*metadatarpc.Entry
 		for _, server := range f.servers {
-			server.SetHitListener(func(_ *clustermap.Map, bucket *clustermap.Bucket, key string, _ clustermap.ClusterTime) {
+			server.SetHitListener(func(_ *clustermap.Map, bucket *clustermap.Bucket, key string, _ clustermap.ClusterTime) bool {
 				hits = append(hits, &metadatarpc.Entry{Bucket: bucket.ID, Key: key})
+				return false
 			})
 		}
 		for _, key := range []string{"early", "late", "replaced", "expiring"} {

@@ -21,13 +21,13 @@ func (w *clientWrite) checkConditions() metadatarpc.Status {
 	// StatusCreateOnly means that no other rule refuses the write, which checkContent relies on.
 	status := metadatarpc.StatusOK
 	for _, rule := range w.bucket.WriteRules {
-		switch {
-		case !strings.HasPrefix(w.key, rule.Prefix):
-		case rule.Kind.ForbidsOverwrites():
+		switch kind := rule.FindKind(w.key); {
+		case kind == 0:
+		case kind.ForbidsOverwrites():
 			if w.current != nil && !administrativeDelete {
 				status = metadatarpc.StatusCreateOnly
 			}
-		case isBlind && (rule.Kind != clustermap.RulePatchOrConditional || w.Operation != metadatarpc.OperationPatch):
+		case isBlind && (kind != clustermap.RulePatchOrConditional || w.Operation != metadatarpc.OperationPatch):
 			return metadatarpc.StatusConditionRequired
 		}
 	}

@@ -217,7 +217,7 @@ func (c *inboundCall) confirmLookup(target *shard, current *clustermap.Map, valu
 	switch {
 	case findServableBucket(c.owner.Watcher.GetMap(), c.request.Bucket) == nil:
 		c.reply.Status = metadatarpc.StatusBucketUnavailable
-	case found && c.owner.retention.checkHit(current, c.request.Bucket, c.request.Key, value):
+	case found && c.owner.retention.checkHit(current, c.request.Bucket, c.request.Key, value, &c.reply.IsEvictable):
 		c.reply.Status, c.reply.Object = metadatarpc.StatusOK, value
 		c.reply.HotBody = c.owner.hotBodies.takeBody(c.keyHash, c.request.Lookup.Reader)
 	default:

@@ -15,7 +15,8 @@ import (
 const maxClockExtrapolation = 2 * time.Second
 
 // HitListener receives a hit on the version of key that was written at writtenAt. It must not block, or keep key.
-type HitListener func(current *clustermap.Map, bucket *clustermap.Bucket, key string, writtenAt clustermap.ClusterTime)
+// It reports whether the version may be evicted despite the hit.
+type HitListener func(current *clustermap.Map, bucket *clustermap.Bucket, key string, writtenAt clustermap.ClusterTime) (isEvictable bool)
 
 // retentionState is the part of serverState that serves expiry, eviction and quotas.
 type retentionState struct {
@@ -110,8 +111,8 @@ func (t *transaction) getWriteTime(bucket *clustermap.Bucket, stamp clustermap.C
 	return writtenAt
 }
 
-// checkHit reports whether the encoded version of key is uncovered in current, and then passes the hit to the listener.
-func (r *retentionState) checkHit(current *clustermap.Map, id clustermap.BucketID, key string, version []byte) bool {
+// checkHit reports whether the encoded version of key is uncovered in current, and then passes the hit to the listener, which may set *isEvictable.
+func (r *retentionState) checkHit(current *clustermap.Map, id clustermap.BucketID, key string, version []byte, isEvictable *bool) bool {
 	bucket := current.FindBucket(id)
 	if bucket == nil || len(bucket.Retention.Groups) == 0 {
 		return true
@@ -124,7 +125,7 @@ func (r *retentionState) checkHit(current *clustermap.Map, id clustermap.BucketI
 		return false
 	}
 	if listener := r.hitListener.Load(); listener != nil && writtenAt < bucket.Retention.MarkBefore && isRefreshable(bucket, key) {
-		(*listener)(current, bucket, key, writtenAt)
+		*isEvictable = (*listener)(current, bucket, key, writtenAt)
 	}
 	return true
 }
@@ -156,7 +157,7 @@ func (w *clientWrite) applyLimits(outcome metadatarpc.Outcome, err error) (metad
 		}
 	case w.current != nil && (status == metadatarpc.StatusPreconditionFailed && w.Conditions.IfMatch == "" || status == metadatarpc.StatusCreateOnly):
 		if w.Operation != metadatarpc.OperationDelete {
-			w.shard.owner.retention.checkHit(w.clusterMap, w.bucket.ID, w.key, w.objectValue)
+			w.shard.owner.retention.checkHit(w.clusterMap, w.bucket.ID, w.key, w.objectValue, new(bool))
 		}
 	}
 	return outcome, err

@@ -10,6 +10,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway"
 	"tenure/internal/gateway/s3"
+	"tenure/internal/gateway/traffic"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/telemetry"
 	"tenure/internal/platform/sched"
@@ -63,7 +64,7 @@ type trafficRecorder struct {
 }
 
 type trafficSample struct {
-	s3.Statistics
+	traffic.Statistics
 	time time.Time
 }
 
@@ -88,8 +89,8 @@ func (r *trafficRecorder) getWindow() admin.TrafficWindow {
 		window.LatencyBounds = append(window.LatencyBounds, bound.Seconds())
 	}
 	for _, operation := range current.Operations {
-		var earlier s3.OperationStatistics
-		if index := slices.IndexFunc(oldest.Operations, func(other s3.OperationStatistics) bool { return other.Name == operation.Name }); index >= 0 {
+		var earlier traffic.OperationStatistics
+		if index := slices.IndexFunc(oldest.Operations, func(other traffic.OperationStatistics) bool { return other.Name == operation.Name }); index >= 0 {
 			earlier = oldest.Operations[index]
 		}
 		counts := admin.OperationCounts{
@@ -116,19 +117,19 @@ func (r *trafficRecorder) getWindow() admin.TrafficWindow {
 
 // addRefusals divides each reason's refusals in the window between the tenants, in proportion to their recent
 // rates. Those cover another time, so by themselves they could exceed the window's rate of all requests.
-func (r *trafficRecorder) addRefusals(window *admin.TrafficWindow, oldest, current *s3.Statistics) {
-	overloads, totalRates := r.store.GetStatistics().RecentRefusals, map[s3.RefusalReason]float64{}
+func (r *trafficRecorder) addRefusals(window *admin.TrafficWindow, oldest, current *traffic.Statistics) {
+	overloads, totalRates := r.store.GetStatistics().RecentRefusals, map[traffic.RefusalReason]float64{}
 	for _, overload := range overloads {
-		totalRates[s3.RefusalOverload] += overload.PerSecond
+		totalRates[traffic.RefusalOverload] += overload.PerSecond
 	}
 	for _, rate := range current.RecentRefusals {
 		totalRates[rate.Key.Reason] += rate.PerSecond
 	}
-	scaleRate := func(reason s3.RefusalReason, rate float64) float64 {
+	scaleRate := func(reason traffic.RefusalReason, rate float64) float64 {
 		return rate / totalRates[reason] * float64(current.RefusalCounts[reason]-oldest.RefusalCounts[reason]) / window.DurationSeconds
 	}
 	for _, overload := range overloads[:min(len(overloads), maxReportedRefusals)] {
-		if rate := scaleRate(s3.RefusalOverload, overload.PerSecond); rate > 0 {
+		if rate := scaleRate(traffic.RefusalOverload, overload.PerSecond); rate > 0 {
 			window.Overloads = append(window.Overloads, admin.OverloadRate{Role: string(overload.Role), Owner: overload.Owner, AccessKey: overload.AccessKey, Bucket: overload.Bucket, PerSecond: rate})
 		}
 	}

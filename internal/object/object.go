@@ -85,6 +85,8 @@ type Object struct {
 	Writer string `msg:"-"`
 	// PiecesOffset is the offset of Pieces[0] within the object. It is not stored, and is set only by SelectRange.
 	PiecesOffset int64 `msg:"-"`
+	// IsEvictable is set by a lookup in a cache whose hit does not protect the version from the next eviction (R53). It is not stored.
+	IsEvictable bool `msg:"-"`
 }
 
 // FormatWriter returns the value of Writer, given the access key ID or the role that WriterNumber stands for.

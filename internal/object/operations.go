@@ -131,6 +131,8 @@ type PutInput struct {
 	Size int64
 	// Turn, if set, orders the put behind the earlier ones of its connection. The caller finishes it.
 	Turn *pipeline.Turn
+	// HasOpaqueETag is set if the digest of Body is no MD5. The ETag then has a suffix, so that clients do not take it for one.
+	HasOpaqueETag bool
 }
 
 // CopyInput writes an object from the current version of Source.
@@ -188,6 +190,8 @@ type LookupInput struct {
 	AccessKeyID string
 	// IncludeWriter also sets the version's Writer.
 	IncludeWriter bool
+	// IsAdmitted is as in Write.
+	IsAdmitted bool
 	Authorization clustermap.Authorization
 	Client        Client
 }

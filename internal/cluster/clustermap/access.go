@@ -29,16 +29,44 @@ func (b *Bucket) IsPublic(key string) bool {
 	return slices.ContainsFunc(b.PublicPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
-// IsContentAddressed reports whether a rule of the kind RuleContentAddressed covers key.
+// The last but one segment of the keys of Bazel's blobs, and of its action results.
+const (
+	BazelBlobDirectory   = "cas"
+	BazelActionDirectory = "ac"
+)
+
+// GetParentSegment returns the last but one segment of key, or "" if it has only one.
+func GetParentSegment(key string) string {
+	parent := key[:max(strings.LastIndexByte(key, '/'), 0)]
+	return parent[strings.LastIndexByte(parent, '/')+1:]
+}
+
+// FindKind returns the kind with which r restricts writes of key, or 0 if it does not. It is never RuleBazelCache.
+func (r WriteRule) FindKind(key string) WriteRuleKind {
+	switch {
+	case !strings.HasPrefix(key, r.Prefix):
+		return 0
+	case r.Kind != RuleBazelCache:
+		return r.Kind
+	case GetParentSegment(key) == BazelBlobDirectory:
+		return RuleContentAddressed
+	}
+	return 0
+}
+
+// IsContentAddressed reports whether some rule restricts key as RuleContentAddressed.
 func (b *Bucket) IsContentAddressed(key string) bool {
-	return slices.ContainsFunc(b.WriteRules, func(rule WriteRule) bool {
-		return rule.Kind == RuleContentAddressed && strings.HasPrefix(key, rule.Prefix)
-	})
+	return slices.ContainsFunc(b.WriteRules, func(rule WriteRule) bool { return rule.FindKind(key) == RuleContentAddressed })
+}
+
+// IsBazelCache reports whether a rule of the kind RuleBazelCache covers key.
+func (b *Bucket) IsBazelCache(key string) bool {
+	return slices.ContainsFunc(b.WriteRules, func(rule WriteRule) bool { return rule.Kind == RuleBazelCache && strings.HasPrefix(key, rule.Prefix) })
 }
 
 var writeRuleNames = [...]string{
 	RuleCreateOnly: "create-only", RuleConditionalOnly: "conditional-only", RulePatchOrConditional: "patch-or-conditional",
-	RuleContentAddressed: "content-addressed",
+	RuleContentAddressed: "content-addressed", RuleBazelCache: "bazel-cache",
 }
 
 // ParseWriteRuleKind is the inverse of String. Its result is not valid for an unknown name.
@@ -46,9 +74,9 @@ func ParseWriteRuleKind(name string) WriteRuleKind {
 	return WriteRuleKind(max(slices.Index(writeRuleNames[:], name), 0))
 }
 
-// ForbidsOverwrites reports whether k includes RuleCreateOnly.
+// ForbidsOverwrites reports whether k includes RuleCreateOnly for some keys.
 func (k WriteRuleKind) ForbidsOverwrites() bool {
-	return k == RuleCreateOnly || k == RuleContentAddressed
+	return k == RuleCreateOnly || k == RuleContentAddressed || k == RuleBazelCache
 }
 
 // IsValid reports whether k is one of the kinds.

@@ -334,6 +334,7 @@ const (
 	RuleConditionalOnly                             // Every write and delete carries a condition.
 	RulePatchOrConditional                          // RuleConditionalOnly, but a patch needs no condition.
 	RuleContentAddressed                            // RuleCreateOnly, and the last segment of a key is the SHA-256 of its bytes (R41).
+	RuleBazelCache                                  // RuleContentAddressed for each blob key, and an action key is a hit only with all of its blobs (R53).
 )
 
 // WriteRule restricts writes to the keys that start with Prefix.

@@ -117,6 +117,22 @@ func listOperations(name object.Name) map[string]func(*api.Request) error {
 		"StartLookup": func(r *api.Request) error {
 			return getError(sched.WaitForResult(sched.NewSystem(), func(receiver sched.Receiver[*object.Object]) { r.StartLookup(name, api.LookupContent, receiver) }))
 		},
+		"LookUpObjects": func(r *api.Request) error {
+			lookups := []api.Lookup{{Name: public}, {Name: name}}
+			r.LookUpObjects(lookups)
+			return lookups[1].Err
+		},
+		"PutObjects": func(r *api.Request) error {
+			puts := []api.Put{{PutInput: object.PutInput{Write: object.Write{Name: granted}}}, {PutInput: object.PutInput{Write: write}}}
+			r.PutObjects(puts)
+			return puts[1].Err
+		},
+		"DownloadObjects": func(r *api.Request) error {
+			downloads := []api.Download{{Name: public}, {Name: name, Data: make([]byte, 1)}}
+			r.DownloadObjects(downloads)
+			return downloads[1].Err
+		},
+		"CheckBazelCache": func(r *api.Request) error { return r.CheckBazelCache(name) },
 		"CopyObject": func(r *api.Request) error {
 			return getError(r.CopyObject(&object.CopyInput{Write: write, Source: source}))
 		},
@@ -147,7 +163,7 @@ func TestEveryOperationAuthorizesItself(t *testing.T) {
 	service, _ := newService()
 	operations := listOperations(forbidden)
 	otherMethods := []string{"AdmitMemory", "Authenticate", "AuthenticatePassword", "Authorize", "AuthorizeChange", "GetClaimedSender", "GetPrincipal",
-		"IssueCredentials", "ListBuckets"}
+		"GetService", "IssueCredentials", "ListBuckets"}
 	for method := range reflect.TypeFor[*api.Request]().Methods() {
 		if slices.Contains(otherMethods, method.Name) {
 			continue

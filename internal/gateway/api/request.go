@@ -54,6 +54,8 @@ type Request struct {
 	claimedSession *jobSession
 	// decision is the latest result of decidePermission.
 	decision decision
+	// isAdmitted is set once a batch has passed an entry to the flow control.
+	isAdmitted bool
 }
 
 // decision says whether a principal has the required permission on name.

@@ -13,8 +13,8 @@
 // Each operation authorizes itself, and overwrites the Caller of its input, so a front end cannot reach the Store with a
 // permission that it has not checked. The latest decision is remembered, so step 3 costs nothing twice.
 //
-// StartPut and StartLookup do not wait for their results. A front end that starts many in one task of an event loop, as for
-// a batch of its protocol, gets shared appends and one call to each owner.
+// StartPut and StartLookup do not wait for their results. LookUpObjects and PutObjects start many in one task of an event loop, so that
+// they share their appends and their calls to each owner.
 //
 // A Request is a value that its front end keeps, and that allocates nothing. The package waits only through
 // its Store and sched.Runtime, so it runs in a task of an event loop, in a goroutine, and in the simulator.
@@ -38,6 +38,8 @@ type Options struct {
 	// MaxBufferedBytes bounds the estimated memory of the reads, listings and received
 	// bodies in flight. The Store bounds the memory of the content that it writes.
 	MaxBufferedBytes int64
+	// GoOnAnyLoop starts the task of a batch. By default it is the runtime's GoOnLoop.
+	GoOnAnyLoop func(task func())
 }
 
 // GetDefaultOptions returns the production settings, with no credential.
@@ -56,6 +58,9 @@ type Service struct {
 
 // NewService returns a Service. store must wait only through runtime.
 func NewService(store Store, runtime sched.Runtime, options Options) *Service {
+	if options.GoOnAnyLoop == nil {
+		options.GoOnAnyLoop = runtime.GoOnLoop
+	}
 	return &Service{
 		store: store, runtime: runtime, options: options, memory: admission.NewBudget(runtime, options.MaxBufferedBytes),
 		rootKey:         clustermap.AccessKey{ID: options.RootAccessKeyID, Administrator: true},
@@ -70,6 +75,12 @@ func (s *Service) GetMemoryBudget() *admission.Budget { return s.memory }
 func (s *Service) SubscribeClusterTime(listener func(clustermap.ClusterTime)) {
 	s.store.SubscribeClusterTime(listener)
 }
+
+// GetRuntime returns the argument of NewService.
+func (s *Service) GetRuntime() sched.Runtime { return s.runtime }
+
+// GetClusterTime returns the latest known cluster time, or 0. It never waits.
+func (s *Service) GetClusterTime() clustermap.ClusterTime { return s.store.GetClusterTime() }
 
 // FindLifetime returns the lifetime of the object name, or of an upload of it, for the answer to an authorized operation. It never waits.
 func (s *Service) FindLifetime(name object.Name, isUpload bool) object.Lifetime {

@@ -18,6 +18,8 @@ type Store interface {
 	uploadStore
 	// SubscribeClusterTime calls listener with the latest known cluster time, now and after each change.
 	SubscribeClusterTime(listener func(clustermap.ClusterTime))
+	// GetClusterTime returns that time, or 0 before the first map.
+	GetClusterTime() clustermap.ClusterTime
 }
 
 type accessStore interface {
@@ -38,6 +40,8 @@ type accessStore interface {
 
 type bucketStore interface {
 	GetBucket(name string) (*clustermap.Bucket, error)
+	// FindKnownBucket uses the map that the gateway has, and never waits. It returns nil if that lacks the bucket.
+	FindKnownBucket(name string) *clustermap.Bucket
 	// ListBuckets returns a slice that its caller may change.
 	ListBuckets() ([]clustermap.Bucket, error)
 	CreateBucket(caller object.Caller, name string) error

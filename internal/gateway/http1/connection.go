@@ -200,8 +200,13 @@ type Peer struct {
 
 // DescribePeer returns the client of connection.
 func DescribePeer(connection net.Conn, usesTLS bool) Peer {
-	local, _ := connection.LocalAddr().(*net.TCPAddr)
 	remote, _ := connection.RemoteAddr().(*net.TCPAddr)
-	isLocal := local != nil && remote != nil && (remote.IP.IsLoopback() || remote.IP.Equal(local.IP))
-	return Peer{Address: remote.String(), IsLocal: isLocal, UsesTLS: usesTLS}
+	return Peer{Address: remote.String(), IsLocal: IsLocalPeer(connection.LocalAddr(), remote), UsesTLS: usesTLS}
+}
+
+// IsLocalPeer reports whether the client of a connection with these addresses runs on the gateway's machine.
+func IsLocalPeer(localAddress, remoteAddress net.Addr) bool {
+	local, _ := localAddress.(*net.TCPAddr)
+	remote, _ := remoteAddress.(*net.TCPAddr)
+	return local != nil && remote != nil && (remote.IP.IsLoopback() || remote.IP.Equal(local.IP))
 }

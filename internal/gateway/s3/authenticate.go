@@ -2,24 +2,17 @@ package s3
 
 import (
 	"bytes"
-	"encoding/base64"
 	"errors"
-	"regexp"
 	"slices"
 	"time"
-
-	"golang.org/x/net/http/httpguts"
 
 	"tenure/internal/gateway/api"
 	"tenure/internal/gateway/session"
 	"tenure/internal/gateway/sigv4"
 )
 
-// The authentication methods, as the access log names them.
+// The authentication methods that only S3 has, as the access log names them.
 const (
-	methodAnonymous = "anonymous"
-	methodBasic     = "basic"
-	methodBearer    = "bearer"
 	methodPresigned = "presigned"
 	methodSignature = "signature"
 )
@@ -38,9 +31,6 @@ var (
 		"Set s3.certificate_file, or s3.proxy_terminates_tls if clients connect through an HTTPS proxy.")
 	errBasicFromPage = newError(403, "AccessDenied", "A web page cannot write with Basic authentication, because a browser adds those credentials by itself.")
 )
-
-// plainForwardedPattern matches a Forwarded header (RFC 7239) with the protocol http.
-var plainForwardedPattern = regexp.MustCompile(`(?i)(^|[,;\s])proto="?http\b`)
 
 func newChallenge(message string) *apiError {
 	return newError(401, "AccessDenied", "%s", message).setHeader("WWW-Authenticate", `Basic realm="Tenure"`)
@@ -65,25 +55,27 @@ type authenticator struct {
 // authenticate sets r.credentials and the principal. A request without credentials is anonymous; one with invalid credentials never is.
 func (a *authenticator) authenticate(r *request) error {
 	isPresigned := r.query.hasParameter("X-Amz-Signature")
-	switch encoded, isBasic := cutPrefixFold(r.getField(fieldAuthorization), "Basic "); {
+	switch method, text := api.ParseAuthorization(r.getField(fieldAuthorization)); {
 	case isPresigned && r.hasField(fieldAuthorization):
 		return newArgumentError("The request has both an Authorization header and X-Amz-Signature.")
 	case isPresigned:
 		r.credentials.method = methodPresigned
 		return a.authenticateSignature(r, parsePresignedQuery)
-	case isBasic:
-		r.credentials.method = methodBasic
-		return a.authenticatePassword(r, encoded)
-	case findToken(r.getField(fieldAuthorization)) != nil:
-		r.credentials.method = methodBearer
-		return a.authenticateSecret(r, findToken(r.getField(fieldAuthorization)), errTokenMismatch)
+	case method == api.MethodBasic:
+		if r.credentials.method = method; r.hasField(fieldOrigin) && !r.operation.isRead() {
+			return errBasicFromPage
+		}
+		return a.authenticateSecret(r, text, errBasicMismatch)
+	case method == api.MethodBearer:
+		r.credentials.method = method
+		return a.authenticateSecret(r, text, errTokenMismatch)
 	case r.hasField(fieldAuthorization):
 		r.credentials.method = methodSignature
 		return a.authenticateSignature(r, parseAuthorizationHeader)
 	case r.query.hasParameter("AWSAccessKeyId"):
 		return errSignatureV2
 	}
-	r.credentials.method, r.credentials.anonymousRefusal = methodAnonymous, errAnonymous
+	r.credentials.method, r.credentials.anonymousRefusal = api.MethodAnonymous, errAnonymous
 	// An S3 client expects 403, and no client is invited to send its secret in the clear.
 	isS3Client := r.hasField(fieldInvocationID) || slices.ContainsFunc(r.headers, func(header pair) bool { return isAmzHeader(header.Name) })
 	if !isS3Client && a.isConfidential(r) {
@@ -138,28 +130,6 @@ func (a *authenticator) getSigningKey(r *request, secret api.Secret, id, date, r
 	return a.signingKeys.GetKey(identity, date, region, secret.Resolve)
 }
 
-// authenticatePassword verifies Basic credentials (RFC 7617), whose user name is an access key's ID and whose password is its secret.
-func (a *authenticator) authenticatePassword(r *request, encoded []byte) error {
-	if r.hasField(fieldOrigin) && !r.operation.isRead() {
-		return errBasicFromPage
-	}
-	decoded, err := base64.StdEncoding.AppendDecode(nil, bytes.TrimSpace(encoded))
-	if err != nil {
-		decoded = nil
-	}
-	return a.authenticateSecret(r, decoded, errBasicMismatch)
-}
-
-// findToken returns the bearer token (RFC 6750) in an Authorization header, or nil. Cargo sends its token without a scheme.
-func findToken(header []byte) []byte {
-	if token, isBearer := cutPrefixFold(header, "Bearer "); isBearer {
-		return bytes.TrimSpace(token)
-	} else if bytes.IndexByte(header, ' ') < 0 && bytes.IndexByte(header, ':') > 0 {
-		return header
-	}
-	return nil
-}
-
 // authenticateSecret verifies text of the form <access key ID>:<secret>.
 func (a *authenticator) authenticateSecret(r *request, text []byte, mismatch error) error {
 	if !a.isConfidential(r) {
@@ -178,22 +148,11 @@ func (a *authenticator) authenticateSecret(r *request, text []byte, mismatch err
 
 // isConfidential reports whether a secret in r's headers was hidden from the network.
 func (a *authenticator) isConfidential(r *request) bool {
-	switch {
-	case hasPlainHop(&r.message):
-		return false
-	case r.peer.UsesTLS || a.proxyTerminatesTLS:
-		return true
+	channel := api.Channel{
+		UsesTLS: r.peer.UsesTLS || a.proxyTerminatesTLS, IsLocal: r.peer.IsLocal, IsRelayed: r.hasField(fieldForwardedFor) || r.hasField(fieldForwarded),
+		Forwarded: r.getField(fieldForwarded), ForwardedProtocol: r.getField(fieldForwardedProtocol),
 	}
-	// A proxy on the gateway's machine does not make its clients local.
-	return r.peer.IsLocal && !r.hasField(fieldForwardedFor) && !r.hasField(fieldForwarded)
-}
-
-// hasPlainHop reports whether any of the proxies that relayed m has received it over plain HTTP.
-func hasPlainHop(m *message) bool {
-	if m.hasField(fieldForwardedProtocol) && httpguts.HeaderValuesContainsToken([]string{string(m.getField(fieldForwardedProtocol))}, "http") {
-		return true
-	}
-	return m.hasField(fieldForwarded) && plainForwardedPattern.Match(m.getField(fieldForwarded))
+	return channel.IsConfidential()
 }
 
 // convertAuthenticationError returns absence if the access key does not exist, and mismatch if the sender lacks its secret.

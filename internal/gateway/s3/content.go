@@ -27,7 +27,7 @@ func (r *request) sendContent(output *bufio.Writer, head []byte) error {
 	}
 	count, err := io.CopyBuffer((*contentWriter)(r), content, scratch.GetBytes())
 	(*contentWriter)(r).bufferHead()
-	r.server.counters.sentBytes.Add(uint64(count))
+	r.server.counters.SentBytes.Add(uint64(count))
 	if err == nil && count != r.response.contentLength {
 		return fmt.Errorf("the content has %d bytes, expected %d", count, r.response.contentLength)
 	}

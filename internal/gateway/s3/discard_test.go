@@ -65,7 +65,7 @@ func TestWaitingRequestsAreChargedForTheirBuffers(t *testing.T) {
 			for range connectionCount {
 				f.openConnection().sendText(formatPaddedHead("PUT /bucket/key", rootBasicHeader+"\r\n"+framing))
 			}
-			waitUntil(t, func() bool { return f.server.requestCount.Load() == connectionCount })
+			waitUntil(t, func() bool { return f.server.counters.RequestsInFlight.Load() == connectionCount })
 			f.requireChargedMemory(initialBytes, connectionCount)
 		})
 	}
@@ -84,7 +84,7 @@ func TestResponseWaitsForItsClientOnlyWithinTheBudget(t *testing.T) {
 		}()
 		waitUntil(t, func() bool {
 			if budgetBytes == 0 {
-				return f.server.counters.rejectedRequests.Load() > 0 && f.server.GetStatistics().OpenConnections == 0
+				return f.server.counters.RejectedRequests.Load() > 0 && f.server.GetStatistics().OpenConnections == 0
 			}
 			return f.memory.GetUsedBytes() >= admission.RequestBytes+http1.ReadBufferBytes+http1.WriteBufferBytes
 		})

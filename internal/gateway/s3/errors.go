@@ -9,6 +9,7 @@ import (
 	"tenure/internal/gateway/admission"
 	"tenure/internal/gateway/api"
 	"tenure/internal/gateway/http1"
+	"tenure/internal/gateway/traffic"
 	"tenure/internal/object"
 )
 
@@ -24,7 +25,7 @@ type apiError struct {
 	// prepared is nil, or the result of appendDocumentStart.
 	prepared []byte
 	// reason is not set for RefusalAccessDenied, which follows from status.
-	reason RefusalReason
+	reason traffic.RefusalReason
 }
 
 func (e *apiError) Error() string { return e.code + ": " + e.message }
@@ -64,8 +65,8 @@ func (e apiError) setHeader(name, value string) *apiError {
 var (
 	errSignatureMismatch = newError(403, "SignatureDoesNotMatch", "The signature does not match the request. Check the secret key.")
 	errUnavailable       = newError(503, "SlowDown", "The resource is temporarily unavailable. Retry with the same request ID.")
-	errOverloaded        = newError(503, "SlowDown", "The gateway is at its limit of connections or memory. Retry later.").setReason(RefusalOverload)
-	errRefused           = newError(503, "SlowDown", "The load exceeds the cluster's capacity. Retry later, with the same request ID.").setReason(RefusalOverload).prepareDocument()
+	errOverloaded        = newError(503, "SlowDown", "The gateway is at its limit of connections or memory. Retry later.").setReason(traffic.RefusalOverload)
+	errRefused           = newError(503, "SlowDown", "The load exceeds the cluster's capacity. Retry later, with the same request ID.").setReason(traffic.RefusalOverload).prepareDocument()
 	errRequestTimeout    = newError(400, "RequestTimeout", "The request was not received within the timeout.")
 	errIncompleteBody    = newError(400, "IncompleteBody", "The body's length differs from its declared length.")
 	errInvalidURI        = newError(400, "InvalidURI", "The request target is not a percent-encoded absolute path and query.")
@@ -99,13 +100,13 @@ var storeErrors = []struct {
 	{object.ErrTooManyBuckets, newError(400, "TooManyBuckets", "The cluster has reached its bucket limit.")},
 	{object.ErrRequestMismatch, newError(400, "IdempotencyParameterMismatch", "The request ID was already used with other parameters.")},
 	{object.ErrCreateOnly, newError(403, "AccessDenied", "A create-only rule forbids changing or deleting the object. "+
-		"It admits only an upload or copy without a condition whose bytes and stored headers equal the object's.").setReason(RefusalWriteRule)},
+		"It admits only an upload or copy without a condition whose bytes and stored headers equal the object's.").setReason(traffic.RefusalWriteRule)},
 	{object.ErrContentMismatch, newError(400, "BadDigest",
-		"A content-addressed rule requires that the key's last segment is the SHA-256 of the body, in lower-case hexadecimal.").setReason(RefusalWriteRule)},
-	{object.ErrConditionRequired, newError(403, "AccessDenied", "A write rule requires If-None-Match: *, or If-Match with an ETag, for the key.").setReason(RefusalWriteRule)},
+		"A content-addressed rule requires that the key's last segment is the SHA-256 of the body, in lower-case hexadecimal.").setReason(traffic.RefusalWriteRule)},
+	{object.ErrConditionRequired, newError(403, "AccessDenied", "A write rule requires If-None-Match: *, or If-Match with an ETag, for the key.").setReason(traffic.RefusalWriteRule)},
 	{object.ErrAccessRevoked, newError(403, "AccessDenied", "The access key, the role, its grant or the public prefix has been revoked.")},
 	{object.ErrQuotaExceeded, newError(403, "QuotaExceeded", "The write would exceed the bucket's quota. "+
-		"Delete objects, abort unfinished multipart uploads, or ask an administrator to raise it.").setReason(RefusalQuota)},
+		"Delete objects, abort unfinished multipart uploads, or ask an administrator to raise it.").setReason(traffic.RefusalQuota)},
 	{object.ErrDataLost, newError(500, "DataLost", "The object's data is lost with the disks that held it. Upload it again, or ask an administrator to run 'tenure fsck --delete-lost'.")},
 	{object.ErrNoSuchUpload, newError(404, "NoSuchUpload", "The multipart upload does not exist, or was completed or aborted.")},
 	{object.ErrInvalidPart, newError(400, "InvalidPart", "A listed part does not exist, or has another ETag or checksum.")},
@@ -118,7 +119,7 @@ var storeErrors = []struct {
 	{object.ErrPatchPathNotFound, newError(422, "PatchPathNotFound", "A path of the patch does not exist in the document.")},
 	{object.ErrNotJSON, newError(422, "ObjectNotJSON", "The object is not a JSON document.")},
 	{object.ErrInsufficientStorage, newError(507, "InsufficientStorage",
-		"The cluster has no free space, or has reached its limit of volumes. 'tenure status' says which.").setReason(RefusalStorageFull)},
+		"The cluster has no free space, or has reached its limit of volumes. 'tenure status' says which.").setReason(traffic.RefusalStorageFull)},
 }
 
 // convertError returns the response for err. An error that is not a definite

@@ -108,6 +108,10 @@ func (*memoryStore) FindPublicPrefix(name object.Name) (version clustermap.Versi
 	return version, nil
 }
 
+func (*memoryStore) FindKnownBucket(string) *clustermap.Bucket { return nil }
+
+func (*memoryStore) GetClusterTime() clustermap.ClusterTime { return 0 }
+
 func (*memoryStore) IsRevoked(clustermap.Authorization, clustermap.Permission, object.Name) bool {
 	return false
 }
@@ -296,7 +300,7 @@ func startFixture(t testing.TB, edits ...func(*testOptions)) *fixture {
 		require.NoError(t, f.server.Shutdown(context.Background()))
 		_ = listener.Close()
 		require.NoError(t, <-served)
-		require.Zero(t, f.server.requestCount.Load())
+		require.Zero(t, f.server.counters.RequestsInFlight.Load())
 		require.Zero(t, f.memory.GetUsedBytes())
 	})
 	return f

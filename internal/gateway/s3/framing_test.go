@@ -45,7 +45,7 @@ func TestSlowDocumentsHoldOnlyTheMemoryOfTheirBytes(t *testing.T) {
 	for range 8 {
 		slow = append(slow, f.openConnection().sendText(text[:40_000]))
 	}
-	waitUntil(t, func() bool { return f.server.requestCount.Load() == 8 })
+	waitUntil(t, func() bool { return f.server.counters.RequestsInFlight.Load() == 8 })
 	f.sendSigned("GET", "/bucket?max-keys=1000", "").requireStatus(t, 200, "")
 	slow[0].sendText(text[40_000:]).readReply().requireStatus(t, 200, "")
 	// The digest of a body whose length is a multiple of the step is still verified.

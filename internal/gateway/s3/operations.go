@@ -14,14 +14,14 @@ func getListParameters(extra ...string) []string {
 }
 
 func newOperation(name, method string, scope scope, selector string, parameters []string, fields fieldSet, permission permission, serve func(*request) error) operation {
-	return operation{name, method, scope, selector, parameters, fields, permission, serve, new(operationCounters)}
+	return operation{name, method, scope, selector, parameters, fields, permission, serve, nil}
 }
 
 // newOperations returns the routing table. It is searched in order, so an entry precedes those
 // that are less specific. Entry 0 collects the statistics of requests that match no operation.
 func newOperations() []operation {
 	return []operation{
-		{name: "Unknown", counters: new(operationCounters)},
+		{name: "Unknown"},
 		newOperation("UploadPartCopy", "PUT", scopeObject, "uploadId", partParameters, copySourceFields|1<<fieldCopyRange, permitWrite, copyPart),
 		newOperation("UploadPart", "PUT", scopeObject, "uploadId", partParameters, 0, permitWrite, uploadPart),
 		newOperation("CopyObject", "PUT", scopeObject, "", nil, copySourceFields|writeConditionFields, permitWrite, copyObject),

@@ -56,7 +56,7 @@ func readPatch(r *request) ([]byte, error) {
 	// The spare byte lets ReadFull reach the end of the body, where it is verified.
 	patch := make([]byte, body.size+1)
 	count, _ := io.ReadFull(body, patch)
-	r.server.counters.receivedBytes.Add(uint64(count))
+	r.server.counters.ReceivedBytes.Add(uint64(count))
 	if !errors.Is(body.err, io.EOF) {
 		return nil, body.err
 	}

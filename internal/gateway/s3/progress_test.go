@@ -52,7 +52,7 @@ func TestLongCopyKeepsTheConnectionOfAnSDKBusy(t *testing.T) {
 	connection := f.openConnection().sendText(f.encodeSigned("PUT", "/bucket/key", "", source, invocationID))
 	_, err := connection.reader.Peek(1)
 	require.NoError(t, err)
-	require.EqualValues(t, 1, f.server.requestCount.Load())
+	require.EqualValues(t, 1, f.server.counters.RequestsInFlight.Load())
 	hasHead.Notify()
 	require.Regexp(t, "^"+regexp.QuoteMeta(xmlDeclaration)+"  +<CopyObjectResult", connection.readReply().requireStatus(t, 200, "").body)
 

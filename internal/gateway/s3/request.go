@@ -103,7 +103,7 @@ func (r *request) release() {
 	r.releaseReceived()
 	r.api.Memory.Release()
 	if r.isAdmitted {
-		r.server.requestCount.Add(-1)
+		r.server.counters.RequestsInFlight.Add(-1)
 	}
 	r.requestState, r.payload.payloadState = requestState{}, payloadState{}
 	r.reset()
@@ -144,7 +144,7 @@ func (r *request) route() error {
 // execute serves a request that prepareRequest has accepted. The request counts as in flight until it is released.
 func (r *request) execute() error {
 	r.isAdmitted = true
-	r.server.requestCount.Add(1)
+	r.server.counters.RequestsInFlight.Add(1)
 	if r.denial != nil {
 		return r.serveDenied()
 	}
@@ -161,7 +161,7 @@ func (r *request) finishResponse(err error) {
 		case failure == errPrecondition:
 			failure = errIfNoneMatch
 		case failure == errOverloaded:
-			r.server.counters.rejectedRequests.Add(1)
+			r.server.counters.RejectedRequests.Add(1)
 		case failure == errUnavailable && !errors.Is(err, object.ErrClientGone):
 			r.server.logFailure("S3 request failed", "operation", r.operation.name,
 				"bucket", r.name.Bucket, "key", removeCredentials(r.name.Key), "request_id", string(r.id[:]), "error", err)
@@ -174,7 +174,7 @@ func (r *request) finishResponse(err error) {
 	r.response.addAppended("x-amz-request-id", append(r.response.values, r.id[:]...))
 	duration := time.Since(r.startedAt)
 	r.finishedAt = r.startedAt.Add(duration)
-	r.operation.counters.recordRequest(r.response.status, duration)
+	r.operation.counters.RecordRequest(r.response.status, duration)
 	if log := r.server.options.AccessLog; log != nil {
 		entry := describeRequest(r, failure, duration)
 		r.logLine = entry.AppendLine(r.logLine[:0])

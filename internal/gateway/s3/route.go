@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+
+	"tenure/internal/gateway/traffic"
 )
 
 // scope is the kind of resource that a request names.
@@ -28,7 +30,7 @@ type operation struct {
 	fields     fieldSet
 	permission permission
 	serve      func(*request) error
-	counters   *operationCounters
+	counters   *traffic.Operation
 }
 
 func (o *operation) isRead() bool { return o.method == "GET" || o.method == "HEAD" }

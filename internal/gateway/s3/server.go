@@ -15,6 +15,7 @@ import (
 	"tenure/internal/gateway/api"
 	"tenure/internal/gateway/http1"
 	"tenure/internal/gateway/sts"
+	"tenure/internal/gateway/traffic"
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/hashbatch"
 	"tenure/internal/platform/logging"
@@ -40,10 +41,9 @@ type Server struct {
 	requestPool   prefetch.Pool[request]
 	hashQueues    [sched.MaxLoopCount]hashQueues
 
-	requestCount atomic.Int64
 	// pipelineCount counts the hashPipelines, and hashingCount their goroutines.
 	pipelineCount, hashingCount atomic.Int64
-	counters                    counters
+	counters                    *traffic.Counters
 	startedAt                   time.Time
 	failureLog                  logging.Limiter
 }
@@ -51,15 +51,28 @@ type Server struct {
 // NewServer returns a Server that is ready for Serve. options starts from GetDefaultOptions.
 // Requests run on loops, so service must block only through loops as its sched.Runtime.
 func NewServer(service *api.Service, loops *eventloop.Pool, options Options, logger *slog.Logger) *Server {
-	server := &Server{service: service, loops: loops, options: options, logger: logger, startedAt: time.Now()}
+	server := &Server{service: service, loops: loops, options: options, logger: logger, counters: traffic.NewCounters(), startedAt: time.Now()}
 	for index := range server.hashQueues {
 		server.hashQueues[index] = hashQueues{md5: hashbatch.NewQueue(hashbatch.MD5), sha256: hashbatch.NewQueue(hashbatch.SHA256)}
 	}
 	server.Server = http1.NewServer(server, service.GetMemoryBudget(), loops, options.Options, logger)
 	server.authenticator.proxyTerminatesTLS, server.operations = options.ProxyTerminatesTLS, newOperations()
+	for index := range server.operations {
+		server.operations[index].counters = server.counters.AddOperation(server.operations[index].name)
+	}
 	server.sts = sts.NewServer(service, loops, logger)
 	service.SubscribeClusterTime(func(now clustermap.ClusterTime) { loops.SetLogicalTime(int64(now)) })
 	return server
+}
+
+// GetCounters returns the counters of the server's requests, to which another front end may add its operations before Serve.
+func (s *Server) GetCounters() *traffic.Counters { return s.counters }
+
+// GetStatistics returns a snapshot of the counters.
+func (s *Server) GetStatistics() traffic.Statistics {
+	statistics := s.counters.GetStatistics()
+	statistics.OpenConnections += s.CountConnections()
+	return statistics
 }
 
 // logFailure logs at most one warning per second.

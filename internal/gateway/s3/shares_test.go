@@ -19,6 +19,7 @@ import (
 	"tenure/internal/gateway/accesskey"
 	"tenure/internal/gateway/admission"
 	"tenure/internal/gateway/http1"
+	"tenure/internal/gateway/traffic"
 	"tenure/internal/object"
 )
 
@@ -52,7 +53,7 @@ func TestOneSenderCannotTakeAllMemory(t *testing.T) {
 			for range test.count {
 				f.openConnection().sendText(test.encodeRequest(f))
 			}
-			waitUntil(t, func() bool { return f.server.GetStatistics().RefusalCounts[RefusalOverload] > 0 })
+			waitUntil(t, func() bool { return f.server.GetStatistics().RefusalCounts[traffic.RefusalOverload] > 0 })
 			f.credentials = f.createKey(&clustermap.AccessKey{ID: "light", Administrator: true})
 			for range 3 {
 				f.sendSigned("PUT", "/bucket/light", strings.Repeat("a", 100<<10)).requireStatus(t, 200, "")

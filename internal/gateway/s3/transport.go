@@ -64,7 +64,7 @@ func (r *request) finishAlone(result error) (keepsOpen bool, err error) {
 
 // RecordRefusedHandshake implements http1.Handler.
 func (s *Server) RecordRefusedHandshake() {
-	s.counters.rejectedRequests.Add(1)
+	s.counters.RejectedRequests.Add(1)
 	if record := s.options.RecordRefusal; record != nil {
 		record("", "")
 	}

@@ -65,7 +65,7 @@ func TestSlowClientsTimeOut(t *testing.T) {
 	_, err = inHeaders.reader.ReadByte()
 	require.ErrorIs(t, err, io.EOF)
 	inBody.readReply().requireStatus(t, 400, "RequestTimeout")
-	waitUntil(t, func() bool { return f.server.requestCount.Load() == 0 })
+	waitUntil(t, func() bool { return f.server.counters.RequestsInFlight.Load() == 0 })
 	f.sendSigned("GET", "/bucket/key", "").requireStatus(t, 404, "NoSuchKey")
 }
 

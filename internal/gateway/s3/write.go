@@ -53,7 +53,7 @@ func receivePayload(r *request, algorithm string) (*payload, error) {
 // answerStoredBody takes the store's result for the body of receivePayload.
 func answerStoredBody(r *request, result object.WriteResult, err error) error {
 	body := &r.payload
-	r.server.counters.receivedBytes.Add(uint64(body.readCount))
+	r.server.counters.ReceivedBytes.Add(uint64(body.readCount))
 	if body.err != nil && !errors.Is(body.err, io.EOF) {
 		return body.err
 	}

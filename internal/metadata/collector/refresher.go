@@ -40,6 +40,8 @@ type refresher struct {
 	wake, wakeReporter sched.Signal
 	// stopped is set by storeAllMarks, and is notified once a round has stored them.
 	stopped atomic.Pointer[sched.Signal]
+	// publishedHands is a copy of hands.times, or nil before the first round.
+	publishedHands atomic.Pointer[cacheTimes]
 
 	// Only runRound's goroutine uses these, apart from marks.buffer.
 	marks markStore
@@ -82,22 +84,24 @@ func (r *refresher) storeAllMarks(timeout time.Duration) {
 	stopped.Wait(timeout)
 }
 
-// markObject is on the path of a read.
-func (r *refresher) markObject(current *clustermap.Map, bucket *clustermap.Bucket, key string, writtenAt clustermap.ClusterTime) {
+// markObject is on the path of a read. It reports whether eviction may pass the mark, because a hand has (R53).
+func (r *refresher) markObject(current *clustermap.Map, bucket *clustermap.Bucket, key string, writtenAt clustermap.ClusterTime) (isEvictable bool) {
 	keyHash, buffer := clustermap.HashKey(bucket.ID, key), r.marks.buffer
 	bufferedBytes := buffer.byteCount.Load()
 	if bufferedBytes >= 2*spillMarkBytes {
 		r.counters.droppedHitCount.Add(1)
-		return
+		return writtenAt < bucket.Retention.RefreshBefore
 	}
-	if buffer.isRepeated(keyHash, writtenAt) {
-		return
+	if !buffer.isRepeated(keyHash, writtenAt) {
+		// The clone keeps the mark from retaining a request's buffer.
+		buffer.addMarks(markScope{clustermap.ShardID(keyHash % uint64(len(current.Shards))), bucket.ID}, hitMark{writtenAt, strings.Clone(key)})
+		if writtenAt < bucket.Retention.RefreshBefore || bufferedBytes >= spillMarkBytes {
+			r.wake.Notify()
+		}
 	}
-	// The clone keeps the mark from retaining a request's buffer.
-	buffer.addMarks(markScope{clustermap.ShardID(keyHash % uint64(len(current.Shards))), bucket.ID}, hitMark{writtenAt, strings.Clone(key)})
-	if writtenAt < bucket.Retention.RefreshBefore || bufferedBytes >= spillMarkBytes {
-		r.wake.Notify()
-	}
+	// A round publishes its hands before it takes the marks, so the round that passes writtenAt after this load finds the mark.
+	hands := r.publishedHands.Load()
+	return hands != nil && writtenAt < (*hands)[bucket.ID]
 }
 
 // getRefreshedBefore returns the write time below which the server has refreshed every marked object of scope.
@@ -151,6 +155,7 @@ func (r *refresher) queueDueMarks(current *clustermap.Map) {
 	r.marks.followCaches(current)
 	r.marks.followShards(current)
 	r.hands.advanceHands(current, r.Endpoint.Runtime.Now(), r.options.getBucketInterval())
+	r.publishedHands.Store(new(r.hands.times))
 	due, takenBefore := r.marks.takeDueMarks(current, r.hands.times)
 	if now := r.Endpoint.Runtime.Now(); len(r.queue) == 0 && !maps.Equal(takenBefore, r.takenBefore) && r.hands.areReachedBy(takenBefore) {
 		r.deadline = now + r.options.getBucketInterval()*refreshSpreadPercent/100

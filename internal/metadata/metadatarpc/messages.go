@@ -95,6 +95,8 @@ type Reply struct {
 	Writer string
 	// HotBody may be set if Lookup.Reader is. It usually belongs to Object.
 	HotBody *HotBody
+	// IsEvictable is that of Object.
+	IsEvictable bool
 }
 
 // MaxHotBodyBytes is the size of the largest body that an owner passes on.

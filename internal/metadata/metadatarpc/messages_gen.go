@@ -1206,8 +1206,8 @@ func (z ReaderID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Outcome.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Outcome")
@@ -1237,6 +1237,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendBytes(o, z.HotBody.Bytes)
 	}
+	o = msgp.AppendBool(o, z.IsEvictable)
 	return
 }
 
@@ -1381,6 +1382,14 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsEvictable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsEvictable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1407,6 +1416,7 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += 1 + z.HotBody.Piece.Msgsize() + msgp.BytesPrefixSize + len(z.HotBody.Bytes)
 	}
+	s += msgp.BoolSize
 	return
 }
 
