@@ -42,6 +42,8 @@ type Dependencies struct {
 	GetBusyTime func() time.Duration
 	// RecordChange may be nil. It tells the witnesses of a requested change before that is answered (R32), and blocks for a bounded time.
 	RecordChange func()
+	// MayCreateMap, if set, reports whether a backend without a map is that of an empty cluster, and not of a restore (R51). It blocks for a bounded time.
+	MayCreateMap func() bool
 	// LogWitnesses is nil if no log is copied (R35).
 	LogWitnesses *logwitness.Client
 	// Exit ends the process. It does not block.
@@ -82,6 +84,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Con
 	controllerrpc.ServeNode(endpoint, dependencies.Node)
 	controllerrpc.HandleAnnouncements(endpoint, dependencies.Watcher)
 	controllerrpc.Execute.Handle(endpoint, c.handleRequest)
+	controllerrpc.RestoreShard.Handle(endpoint, c.handleRestoredShard)
 	controllerrpc.Probe.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*controllerrpc.ProbeReply, error)) {
 		respond(c.detector.buildProbeReply(c.IsLeading()), nil)
 	})
@@ -120,6 +123,9 @@ func serveOwner(endpoint rpc.Endpoint, owner Owner) {
 // runCampaign runs an election and, if it is won, the whole term. known is the newest map, or nil.
 func (c *Controller) runCampaign(ctx context.Context, known *clustermap.Map, reason string) campaignResult {
 	logger, self, startedAt := c.dependencies.Logger, c.detector.getSelf(), c.runtime.Now()
+	if known == nil && c.dependencies.MayCreateMap != nil && !c.dependencies.MayCreateMap() {
+		return campaignResult{}
+	}
 	writer, err := mapstore.Elect(c.runtime, c.dependencies.Backend, self, known)
 	if err != nil {
 		logger.Warn("election failed", "error", err)

@@ -62,6 +62,12 @@ func (p *process) checkCopyWasMoved() error {
 	return nil
 }
 
+// isCreatedEmpty reports whether the backend is known to be that of `tenure create`. The first map of a restore comes from `tenure restore --from` (R51).
+func (p *process) isCreatedEmpty() bool {
+	restorePoint, err := identity.ReadRestorePoint(p.Endpoint, p.listOtherNodes(config.RoleBackend))
+	return err == nil && restorePoint == ""
+}
+
 // getStartedService returns the role that running has admitted, or else running.
 func getStartedService(running service) service {
 	if waiting, ok := running.(*admissionService); ok && waiting.running.Load() != nil {

@@ -24,6 +24,7 @@ type metadataService struct {
 func (p *process) startMetadata(ctx context.Context) service {
 	// The first loop has the commits as well as its share of the requests.
 	p.Environment.GetBusyTime = p.loops.GetLoopAt(0).GetBusyTime
+	p.MayCreateMap = p.isCreatedEmpty
 	started := role.StartMetadata(ctx, p.Environment, p.Options)
 	go p.checkFirstMap(ctx, started.Watcher)
 	return &metadataService{p, started}

@@ -74,7 +74,7 @@ func listMessages() []codec {
 		&backendrpc.LayoutRequest{}, &backendrpc.ListRequest{}, &backendrpc.SpaceRequest{}, &backendrpc.WriteReply{},
 		&storagerpc.AppendReply{}, &storagerpc.CopyReply{}, &storagerpc.ReadLeaseRequest{}, &storagerpc.ReadReply{}, &storagerpc.StatusRequest{},
 		&clustermap.Deltas{}, &controllerrpc.ProbeReply{}, &controllerrpc.ShardLoads{}, &controllerrpc.Suspicion{},
-		&controllerrpc.NodeProbe{}, &controllerrpc.NodeProbeReply{},
+		&controllerrpc.NodeProbe{}, &controllerrpc.NodeProbeReply{}, &controllerrpc.RestoredShard{},
 		&backendrpc.LineageRequest{}, &backendrpc.LineageReply{}, &backendrpc.WaiveRequest{},
 		&backendrpc.AcceptLossRequest{}, &witness.Record{}, &witness.Announcement{}, &witness.ExchangeRequest{}, &witness.ExchangeReply{},
 		&logwitness.AppendRequest{}, &logwitness.List{}, &logwitness.LogRequest{}, &logwitness.ObservedReply{}, &logwitness.ReadReply{}, &backendrpc.BootToken{},

@@ -54,9 +54,9 @@ func (d *Draft) listHeaviestFirst(isSelected func(Shard) bool) (ids []ShardID) {
 	return ids
 }
 
-// AssignShards gives each shard without an owner to the least loaded of targets, which are members.
+// AssignShards gives each shard without an owner to the least loaded of targets, which are members. It waits for the end of a restore (R51).
 func (d *Draft) AssignShards(targets []IncarnationID) {
-	if len(targets) == 0 {
+	if len(targets) == 0 || d.CountUnrestoredShards() > 0 {
 		return
 	}
 	loads := d.measureLoads(targets)

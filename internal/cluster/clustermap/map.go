@@ -206,6 +206,7 @@ const (
 	SourceLog                        // The sealed log of Incarnation, through End.
 	SourceManifest                   // Manifest, from a release.
 	SourceOpened                     // The owner's own log. Incarnation and End stay set for as long as that inherits from sealed logs.
+	SourceArchive                    // None yet: the shard is being restored from an archive.
 )
 
 // Source locates the state that a shard's owner starts from.

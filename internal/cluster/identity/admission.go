@@ -58,8 +58,13 @@ type Admission struct {
 
 // RequestCreation makes one attempt to begin a creation on the empty disks of backendServers.
 func RequestCreation(endpoint rpc.Endpoint, backendServers []rpc.Peer) error {
+	return RequestRestore(endpoint, backendServers, "")
+}
+
+// RequestRestore is RequestCreation for a creation whose disks record restorePoint.
+func RequestRestore(endpoint rpc.Endpoint, backendServers []rpc.Peer, restorePoint string) error {
 	first := slices.MinFunc(backendServers, func(left, right rpc.Peer) int { return strings.Compare(left.Name, right.Name) })
-	if _, err := create.Call(endpoint, first, creationTimeout, &rpc.Empty{}); err != nil {
+	if _, err := create.Call(endpoint, first, creationTimeout, &creationRequest{RestorePoint: restorePoint}); err != nil {
 		return fmt.Errorf("%s: %w", first.Name, err)
 	}
 	return nil
@@ -75,22 +80,28 @@ func ApproveMerge(endpoint rpc.Endpoint, backendServer rpc.Peer) error {
 func (a *Admission) Wait(ctx context.Context) error {
 	runtime := a.Endpoint.Runtime
 	joinLock := sched.NewSemaphore(runtime, 1)
-	joinCreation := func(mayCreate bool) error {
-		creation, isNew, err := a.chooseCreation(mayCreate)
+	joinCreation := func(mayCreate bool, restorePoint string) error {
+		backends := pollNodes(a.Endpoint, a.BackendServers)
+		creation, isNew, err := a.chooseCreation(backends, mayCreate)
+		if !isNew {
+			restorePoint = backends.restorePoints[creation]
+		}
 		joinLock.Acquire(1, sched.Forever)
 		defer joinLock.Release(1)
 		if a.Store.GetDisk().Joined {
 			return ErrExists
 		} else if err != nil {
 			return err
-		} else if err := Join(a.Store, creation, runtime.Random()); err != nil {
+		} else if err := joinRestored(a.Store, creation, restorePoint, runtime.Random()); err != nil {
 			return fmt.Errorf("%w: %w", errJoinFailed, err)
 		} else if !isNew {
 			return ErrExists
 		}
 		return nil
 	}
-	create.Handle(a.Endpoint, func(*rpc.Empty) (*rpc.Empty, error) { return &rpc.Empty{}, joinCreation(true) })
+	create.Handle(a.Endpoint, func(request *creationRequest) (*rpc.Empty, error) {
+		return &rpc.Empty{}, joinCreation(true, request.RestorePoint)
+	})
 	approveMerge.Handle(a.Endpoint, func(*rpc.Empty) (*rpc.Empty, error) {
 		a.isMergeApproved.Store(true)
 		return &rpc.Empty{}, nil
@@ -102,7 +113,7 @@ func (a *Admission) Wait(ctx context.Context) error {
 			if err = a.checkUsedDisk(); err == nil || errors.Is(err, ErrOtherCreation) {
 				return err
 			}
-		} else if err = joinCreation(a.MayCreate); a.Store.GetDisk().Joined {
+		} else if err = joinCreation(a.MayCreate, ""); a.Store.GetDisk().Joined {
 			return nil
 		} else if errors.Is(err, errJoinFailed) {
 			return err
@@ -136,10 +147,13 @@ type pollResult struct {
 	// creations and positions are parallel to joined.
 	creations []clustermap.CreationID
 	positions []clustermap.Position
+	// restorePoints has the Disk.RestorePoint of each of creations.
+	restorePoints map[clustermap.CreationID]string
 }
 
 func pollNodes(endpoint rpc.Endpoint, peers []rpc.Peer) (result pollResult) {
 	replies := make([]*membership, len(peers))
+	result.restorePoints = map[clustermap.CreationID]string{}
 	_ = sched.RunParallel(endpoint.Runtime, len(peers), len(peers), func(index int) error {
 		replies[index], _ = getMembership.Call(endpoint, peers[index], pollTimeout, &rpc.Empty{})
 		return nil
@@ -150,7 +164,7 @@ func pollNodes(endpoint rpc.Endpoint, peers []rpc.Peer) (result pollResult) {
 			result.silent = append(result.silent, name)
 		case reply.Joined:
 			result.joined, result.creations = append(result.joined, name), append(result.creations, reply.CreationID)
-			result.positions = append(result.positions, reply.Position)
+			result.positions, result.restorePoints[reply.CreationID] = append(result.positions, reply.Position), reply.RestorePoint
 		default:
 			result.empty = append(result.empty, name)
 		}
@@ -192,8 +206,7 @@ func checkCreation(own clustermap.CreationID, backends pollResult) error {
 
 // chooseCreation returns the creation that an empty disk may join: one that has kept two backend disks, or with mayCreate
 // a new one while no node holds any state. Package replication then requires two used disks in each replica set.
-func (a *Admission) chooseCreation(mayCreate bool) (creation clustermap.CreationID, isNew bool, err error) {
-	backends := pollNodes(a.Endpoint, a.BackendServers)
+func (a *Admission) chooseCreation(backends pollResult, mayCreate bool) (creation clustermap.CreationID, isNew bool, err error) {
 	creation, memberCount := backends.findLargestCreation()
 	if memberCount >= quorumSize || memberCount > 0 && a.isMergeApproved.Load() {
 		return creation, false, nil

@@ -13,6 +13,8 @@ type Disk struct {
 	// ID and CreationID are random, or 0 on a disk of data directory format 1.
 	ID         clustermap.DiskID     `json:"id,string"`
 	CreationID clustermap.CreationID `json:"creation_id,string"`
+	// RestorePoint is set on the backend disks of a creation that began as a restore from an archive, and names its source (R51).
+	RestorePoint string `json:"restore_point,omitempty"`
 	// Registered is set once a map has listed the disk of a storage server.
 	Registered bool `json:"registered"`
 	// MapVersion is that of a recent map which a storage server has read. It exposes a rollback of this disk, or of the backend.
@@ -43,5 +45,9 @@ type Store interface {
 
 // Join binds an empty disk to creation, under an ID that derives from random.
 func Join(store Store, creation clustermap.CreationID, random uint64) error {
-	return store.SaveDisk(Disk{Joined: true, ID: max(1, clustermap.DiskID(random)), CreationID: creation})
+	return joinRestored(store, creation, "", random)
+}
+
+func joinRestored(store Store, creation clustermap.CreationID, restorePoint string, random uint64) error {
+	return store.SaveDisk(Disk{Joined: true, ID: max(1, clustermap.DiskID(random)), CreationID: creation, RestorePoint: restorePoint})
 }

@@ -11,9 +11,14 @@ import (
 var (
 	getMembership = rpc.NewMethod[rpc.Empty, membership]("identity.get_membership", rpc.LaneInteractive)
 	// create goes to the backend server with the lowest name.
-	create       = rpc.NewMethod[rpc.Empty, rpc.Empty]("identity.create", rpc.LaneInteractive)
+	create       = rpc.NewMethod[creationRequest, rpc.Empty]("identity.create", rpc.LaneInteractive)
 	approveMerge = rpc.NewMethod[rpc.Empty, rpc.Empty]("identity.approve_merge", rpc.LaneInteractive)
 )
+
+// creationRequest has the Disk.RestorePoint of the new creation.
+type creationRequest struct {
+	RestorePoint string `msg:",omitempty"`
+}
 
 // membership states whether a node holds state of some creation: on its disk, or as a map in its memory.
 type membership struct {
@@ -22,13 +27,15 @@ type membership struct {
 	CreationID clustermap.CreationID
 	// Position is that of the map in memory, or the one that a storage disk records.
 	Position clustermap.Position
+	// RestorePoint is that of the Disk.
+	RestorePoint string `msg:",omitempty"`
 }
 
 // ServeDisk reports the creation of store's disk to starting backend servers.
 func ServeDisk(endpoint rpc.Endpoint, store Store) {
 	getMembership.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*membership, error)) {
 		disk := store.GetDisk()
-		respond(&membership{Joined: disk.Joined, CreationID: disk.CreationID, Position: disk.GetPosition()}, nil)
+		respond(&membership{Joined: disk.Joined, CreationID: disk.CreationID, Position: disk.GetPosition(), RestorePoint: disk.RestorePoint}, nil)
 	})
 }
 

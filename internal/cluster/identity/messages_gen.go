@@ -9,21 +9,102 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z creationRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(1)
+	var zb0001Mask uint8 /* 1 bits */
+	_ = zb0001Mask
+	if z.RestorePoint == "" {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+	if (zb0001Mask & 0x1) == 0 { // if not omitted
+		// string "RestorePoint"
+		o = append(o, 0xac, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x50, 0x6f, 0x69, 0x6e, 0x74)
+		o = msgp.AppendString(o, z.RestorePoint)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *creationRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "RestorePoint":
+			z.RestorePoint, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestorePoint")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z creationRequest) Msgsize() (s int) {
+	s = 1 + 13 + msgp.StringPrefixSize + len(z.RestorePoint)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Joined"
-	o = append(o, 0x83, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Joined)
-	// string "CreationID"
-	o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
-	o = msgp.AppendUint64(o, uint64(z.CreationID))
-	// string "Position"
-	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	o, err = z.Position.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Position")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.RestorePoint == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Joined"
+		o = append(o, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Joined)
+		// string "CreationID"
+		o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
+		o = msgp.AppendUint64(o, uint64(z.CreationID))
+		// string "Position"
+		o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.Position.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "RestorePoint"
+			o = append(o, 0xac, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x50, 0x6f, 0x69, 0x6e, 0x74)
+			o = msgp.AppendString(o, z.RestorePoint)
+		}
 	}
 	return
 }
@@ -68,6 +149,12 @@ func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Position")
 				return
 			}
+		case "RestorePoint":
+			z.RestorePoint, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestorePoint")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -82,6 +169,6 @@ func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *membership) Msgsize() (s int) {
-	s = 1 + 7 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + z.Position.Msgsize()
+	s = 1 + 7 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + z.Position.Msgsize() + 13 + msgp.StringPrefixSize + len(z.RestorePoint)
 	return
 }

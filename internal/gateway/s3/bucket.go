@@ -28,7 +28,8 @@ type createBucketDocument struct {
 	Tags               struct{ Tag unimplementedElement }
 }
 
-func validateBucketName(name string) error {
+// ValidateBucketName returns the refusal of a name that no new bucket may have, or nil.
+func ValidateBucketName(name string) error {
 	if !bucketNamePattern.MatchString(name) {
 		return newError(400, "InvalidBucketName", "The bucket name %.100q must be 3 to 63 lower-case letters, digits, hyphens and dots, and start and end with a letter or digit.", name)
 	}
@@ -39,7 +40,7 @@ func validateBucketName(name string) error {
 }
 
 func createBucket(r *request) error {
-	if refusal := validateBucketName(r.name.Bucket); refusal != nil && r.denial == nil {
+	if refusal := ValidateBucketName(r.name.Bucket); refusal != nil && r.denial == nil {
 		// An earlier release accepted more names, and some clients create their bucket at every start.
 		buckets, _ := r.api.ListBuckets()
 		if slices.ContainsFunc(buckets, func(bucket clustermap.Bucket) bool { return bucket.Name == r.name.Bucket }) {

@@ -68,10 +68,10 @@ func TestMistakesGetAClientErrorThatNamesTheCause(t *testing.T) {
 
 func TestBucketNames(t *testing.T) {
 	for _, name := range strings.Fields("abc a.b-c 1.2.3 a--b xn-a my-s3alias-b " + strings.Repeat("a", 63)) {
-		require.NoError(t, validateBucketName(name))
+		require.NoError(t, ValidateBucketName(name))
 	}
 	for _, name := range strings.Fields("ab Abc a_b -ab ab. a..b a.-b a-.b 999.0.0.01 xn--a sthree-a amzn-s3-demo-a a-s3alias a--ol-s3 a.mrap a--x-s3 a--table-s3") {
-		require.ErrorContains(t, validateBucketName(name), "InvalidBucketName", name)
+		require.ErrorContains(t, ValidateBucketName(name), "InvalidBucketName", name)
 	}
 }
 

@@ -29,7 +29,7 @@ func (s *snapshot) buildStatus() *Status {
 	status.Overloads = s.mergeOverloads()
 	if status.Buckets = listBuckets(s.usage, s.nodes); s.current != nil {
 		status.addHandoffs(s.current.Handoffs)
-		status.listedVolumes = s.current.Volumes
+		status.listedVolumes, status.unrestoredShardCount = s.current.Volumes, s.current.CountUnrestoredShards()
 	}
 	if s.controller != nil {
 		status.Limits = ListLimits(s.controller.Limits, s.placement)

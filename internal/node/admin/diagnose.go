@@ -113,6 +113,11 @@ func (s *Status) addGatewayImpact() {
 }
 
 func (s *Status) addShardProblems() {
+	if s.unrestoredShardCount > 0 {
+		s.addProblem(KindShardsUnavailable, nil, "reads and writes fail until %s restored from the archive; if 'tenure restore --from' has stopped, repeat it",
+			formatCount(s.unrestoredShardCount, "more shard is", "more shards are"))
+		return
+	}
 	if names := s.listNodeNames(func(node *NodeStatus) bool { return node.Role == config.RoleMetadata }); s.Controller == "" {
 		if !slices.ContainsFunc(names, func(name string) bool { return s.FindNode(name).IsRunning() }) {
 			s.addProblem(KindShardsUnavailable, names, "reads and writes fail: no metadata server answers")

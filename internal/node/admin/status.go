@@ -69,6 +69,8 @@ type Status struct {
 	// listedVolumes is empty if the cluster map could not be read.
 	listedVolumes clustermap.VolumeList
 	stopAdvisor   *stopAdvisor
+	// unrestoredShardCount is 0 unless a restore from an archive is incomplete.
+	unrestoredShardCount int
 }
 
 // NodeStatus is the state of one node that the configuration or the map lists.

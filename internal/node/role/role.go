@@ -51,9 +51,10 @@ type Environment struct {
 	MetadataServers, StorageServers []rpc.Peer
 	// Exit ends a process that has lost its name, or was refused it (R23), or whose history was abandoned (R32). It does not block.
 	Exit func(reason error)
-	// BackendHints and GetBusyTime are used by a metadata server. See controller.Dependencies for the second.
+	// BackendHints, GetBusyTime and MayCreateMap are used by a metadata server. See controller.Dependencies for the last two.
 	BackendHints backend.Hints
 	GetBusyTime  func() time.Duration
+	MayCreateMap func() bool
 }
 
 // Options holds the tunables of every component.
@@ -180,7 +181,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	started.Controller = controller.Start(ctx, controller.Dependencies{
 		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher,
 		Node: environment.Node, Owner: started.Server, Logger: environment.Logger, Exit: environment.Exit, GetBusyTime: environment.GetBusyTime,
-		RecordChange: recordChange, LogWitnesses: options.Metadata.Log.LogWitnesses,
+		RecordChange: recordChange, MayCreateMap: environment.MayCreateMap, LogWitnesses: options.Metadata.Log.LogWitnesses,
 	}, options.Controller)
 	// The collector reads each body once.
 	options.Extent.CacheBytes = 0
