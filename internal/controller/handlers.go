@@ -46,6 +46,10 @@ var changeHandlers = map[controllerrpc.ChangeKind]changeHandler{
 	controllerrpc.CancelDrain:        {name: "cancel_drain", apply: applyDrainChange},
 	controllerrpc.DeclareLost:        {name: "declare_server_lost", apply: applyDrainChange},
 	controllerrpc.FinalizeUpgrade:    {name: "finalize_upgrade", apply: finalizeUpgrade},
+
+	controllerrpc.StartBackup:         {name: "start_backup", apply: applyBackupChange},
+	controllerrpc.StopBackup:          {name: "stop_backup", apply: applyBackupChange},
+	controllerrpc.RequestRestorePoint: {name: "request_restore_point", apply: applyBackupChange},
 }
 
 // checkResize returns a refusal if a list of rules or grants may not change from the size previous to next.

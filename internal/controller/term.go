@@ -303,6 +303,8 @@ func (t *term) handleRequest(request *controllerrpc.Request) (reply *controllerr
 		return reply, err
 	case request.Plan != nil:
 		return t.handlePlan(request.Plan)
+	case request.Backup != nil:
+		return t.handleBackupUpdate(request.Backup)
 	case request.Gateways != nil:
 		t.gateways.recordSummary(t.getMap(), request.Gateways)
 		return &controllerrpc.Reply{MapVersion: t.getMap().Version}, nil

@@ -139,8 +139,7 @@ func (s *shard) startMerge() {
 	o := s.owner
 	current := o.Watcher.GetMap()
 	s.index.SetCutoffs(o.retention.getCutoffs(current))
-	// Cluster time advances in steps, so a stamp can exceed the true time since a decision. The last term covers that.
-	expireBefore := current.ClusterTime.Add(-o.options.RetryWindow - o.getAgeLimit(current) - o.getAgeLimit(current)/16)
+	expireBefore := o.getExpireBefore(current)
 	if !s.index.NeedsMerge(expireBefore) || s.merging.Swap(true) {
 		return
 	}
@@ -148,6 +147,12 @@ func (s *shard) startMerge() {
 		defer s.merging.Store(false)
 		s.logTaskFailure("merging runs failed", s.index.Merge(o.ctx, expireBefore))
 	})
+}
+
+// getExpireBefore returns the date below which no retry needs an outcome (R16).
+func (o *owner) getExpireBefore(current *clustermap.Map) clustermap.ClusterTime {
+	// Cluster time advances in steps, so a stamp can exceed the true time since a decision. The last term covers that.
+	return current.ClusterTime.Add(-o.options.RetryWindow - o.getAgeLimit(current) - o.getAgeLimit(current)/16)
 }
 
 func (s *shard) logTaskFailure(message string, err error) {

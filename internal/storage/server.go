@@ -69,6 +69,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 
 	storagerpc.Append.HandleInline(endpoint, writer.handleAppend)
 	storagerpc.Read.HandleInline(endpoint, reader.handleRead)
+	storagerpc.ReadRanges.HandleInline(endpoint, reader.handleReadRanges)
 	storagerpc.AcquirePermit.HandleInline(endpoint, permits.handleAcquire)
 	storagerpc.ReleasePermit.HandleInline(endpoint, permits.handleRelease)
 	storagerpc.GetStatus.HandleInline(endpoint, s.handleGetStatus)

@@ -18,6 +18,9 @@ func ComputeDelta(previous, next *Map) Delta {
 		SkippedVersionCount: next.Version - previous.Version - 1, TermID: next.getTermID(), BaseTermID: previous.getTermID(),
 		LossAcceptedAt: next.LossAcceptedAt, LossAcceptedBelow: next.LossAcceptedBelow,
 	}
+	if next.Backup != previous.Backup && !isDeepEqual(next.Backup, previous.Backup) {
+		delta.Backup = next.Backup
+	}
 	for index, shard := range next.Shards {
 		if index >= len(previous.Shards) || previous.Shards[index] != shard {
 			delta.Shards = append(delta.Shards, ShardChange{ID: ShardID(index), Shard: shard})
@@ -96,6 +99,7 @@ func (m *Map) applyScalarsAndShards(base *Map, delta *Delta) error {
 	m.LossAcceptedAt, m.LossAcceptedBelow = delta.LossAcceptedAt, delta.LossAcceptedBelow
 	m.NextVolumeID, m.NextBucketID, m.StorageFull = delta.NextVolumeID, delta.NextBucketID, delta.StorageFull
 	m.RequestAgeLimit, m.MinStamp, m.RevokedAt = delta.RequestAgeLimit, delta.MinStamp, delta.RevokedAt
+	m.Backup = cmp.Or(delta.Backup, m.Backup)
 	for _, change := range delta.Shards {
 		if int(change.ID) >= len(m.Shards) {
 			return fmt.Errorf("delta version=%d changes shard=%d, and shard_count=%d", delta.Version, change.ID, len(m.Shards))

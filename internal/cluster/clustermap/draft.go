@@ -37,7 +37,7 @@ func (d *Draft) IsChanged() bool {
 		!isSameList(d.StorageServers, base.StorageServers) || d.Volumes != base.Volumes ||
 		!isSameList(d.Buckets, base.Buckets) || !isSameList(d.AccessKeys, base.AccessKeys) || !isSameList(d.Roles, base.Roles) ||
 		!isSameList(d.SealedLogs, base.SealedLogs) || !isSameList(d.DrainedNames, base.DrainedNames) ||
-		!isSameList(d.Outcomes, base.Outcomes)
+		!isSameList(d.Outcomes, base.Outcomes) || d.Backup != base.Backup
 }
 
 // SetDrained records or cancels an operator's drain of the servers named name. It outlasts their restarts.

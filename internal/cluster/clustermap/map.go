@@ -115,6 +115,8 @@ type Map struct {
 	LogSeals []LogSeal
 	// FormerDisks lists the latest storage disks that StorageServers no longer names. It is sorted by ID.
 	FormerDisks []FormerDisk `msg:",omitempty"`
+	// Backup is nil until an online backup has been started.
+	Backup *Backup `msg:",omitempty"`
 }
 
 // FormerDisk is a map version that the disk with ID has recorded. A copy with a lower one was rolled back (R32).
@@ -458,6 +460,7 @@ type Delta struct {
 	FormerDisks           []FormerDisk    `msg:",omitempty"`
 	RemovedFormerDisks    []DiskID        `msg:",omitempty"`
 	RefusedTerms          []TermID        `msg:",omitempty"`
+	Backup                *Backup         `msg:",omitempty"`
 	RemovedRefusedTerms   []TermID        `msg:",omitempty"`
 }
 

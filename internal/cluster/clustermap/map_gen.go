@@ -992,8 +992,8 @@ func (z Deficit) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(47)
-	var zb0001Mask uint64 /* 47 bits */
+	zb0001Len := uint32(48)
+	var zb0001Mask uint64 /* 48 bits */
 	_ = zb0001Mask
 	if z.CreationID == 0 {
 		zb0001Len--
@@ -1155,9 +1155,13 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.RemovedRefusedTerms == nil {
+	if z.Backup == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
+	}
+	if z.RemovedRefusedTerms == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1511,6 +1515,19 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+			// string "Backup"
+			o = append(o, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+			if z.Backup == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Backup.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Backup")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "RemovedRefusedTerms"
 			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedRefusedTerms)))
@@ -2395,6 +2412,23 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.RefusedTerms[za0026] = TermID(zb0053)
 				}
 			}
+		case "Backup":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Backup = nil
+			} else {
+				if z.Backup == nil {
+					z.Backup = new(Backup)
+				}
+				bts, err = z.Backup.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Backup")
+					return
+				}
+			}
 		case "RemovedRefusedTerms":
 			var zb0054 uint32
 			zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2504,7 +2538,13 @@ func (z *Delta) Msgsize() (s int) {
 	for za0024 := range z.FormerDisks {
 		s += z.FormerDisks[za0024].Msgsize()
 	}
-	s += 19 + msgp.ArrayHeaderSize + (len(z.RemovedFormerDisks) * (msgp.Uint32Size)) + 13 + msgp.ArrayHeaderSize + (len(z.RefusedTerms) * (msgp.Uint64Size)) + 20 + msgp.ArrayHeaderSize + (len(z.RemovedRefusedTerms) * (msgp.Uint64Size))
+	s += 19 + msgp.ArrayHeaderSize + (len(z.RemovedFormerDisks) * (msgp.Uint32Size)) + 13 + msgp.ArrayHeaderSize + (len(z.RefusedTerms) * (msgp.Uint64Size)) + 7
+	if z.Backup == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Backup.Msgsize()
+	}
+	s += 20 + msgp.ArrayHeaderSize + (len(z.RemovedRefusedTerms) * (msgp.Uint64Size))
 	return
 }
 
@@ -3224,8 +3264,8 @@ func (z LogSeal) Msgsize() (s int) {
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(31)
-	var zb0001Mask uint32 /* 31 bits */
+	zb0001Len := uint32(32)
+	var zb0001Mask uint32 /* 32 bits */
 	_ = zb0001Mask
 	if z.ClusterVersion == 0 {
 		zb0001Len--
@@ -3262,6 +3302,10 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.FormerDisks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
+	}
+	if z.Backup == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3465,6 +3509,19 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.FormerDisks[za0014].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "FormerDisks", za0014)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+			// string "Backup"
+			o = append(o, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+			if z.Backup == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Backup.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Backup")
 					return
 				}
 			}
@@ -3979,6 +4036,23 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Backup":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Backup = nil
+			} else {
+				if z.Backup == nil {
+					z.Backup = new(Backup)
+				}
+				bts, err = z.Backup.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Backup")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4040,6 +4114,12 @@ func (z *Map) Msgsize() (s int) {
 	s += 12 + msgp.ArrayHeaderSize
 	for za0014 := range z.FormerDisks {
 		s += z.FormerDisks[za0014].Msgsize()
+	}
+	s += 7
+	if z.Backup == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Backup.Msgsize()
 	}
 	return
 }

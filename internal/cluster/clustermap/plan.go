@@ -55,6 +55,7 @@ func (d *Draft) ApplyPlan(plan *Delta, plannedAt Version) bool {
 		// The next round plans a bucket that has changed, so frequent changes of one delay no other.
 		if listed := d.FindBucket(bucket.ID); listed != nil && hasSameSettings(*listed, bucket) {
 			bucket.Retention.GroupsChangedAt = translateVersion(bucket.Retention.GroupsChangedAt)
+			bucket.Retention.GroupRemovedAt = translateVersion(bucket.Retention.GroupRemovedAt)
 			d.UpdateBucket(bucket)
 		}
 	}

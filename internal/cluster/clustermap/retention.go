@@ -40,6 +40,8 @@ type Retention struct {
 	Groups []Group // Sorted by Prefix.
 	// GroupsChangedAt is the version of the map that last added or removed a group.
 	GroupsChangedAt Version
+	// GroupRemovedAt is that of the map that last removed one, from format 8 on. An archive may still hold entries that the group covered (R50).
+	GroupRemovedAt Version `msg:",omitempty"`
 	// MarkBefore is the write time below which a hit marks an object of a cache, and
 	// RefreshBefore that below which a marked object is moved to the present.
 	MarkBefore, RefreshBefore ClusterTime
@@ -74,6 +76,14 @@ func (l *BucketLimits) GetCacheMinAge() time.Duration {
 func (r *Retention) IsEqual(other *Retention) bool {
 	return r.GroupsChangedAt == other.GroupsChangedAt && r.MarkBefore == other.MarkBefore && r.RefreshBefore == other.RefreshBefore &&
 		r.EvictedCount == other.EvictedCount && r.EvictedBytes == other.EvictedBytes && r.AbortBefore == other.AbortBefore && slices.Equal(r.Groups, other.Groups)
+}
+
+// IncludesGroups reports whether the sorted groups have the prefix of each of others.
+func IncludesGroups(groups, others []Group) bool {
+	return !slices.ContainsFunc(others, func(other Group) bool {
+		_, isFound := searchSorted(groups, other.Prefix, func(group Group) string { return group.Prefix })
+		return !isFound
+	})
 }
 
 // findLongestGroup returns the index of the last of the sorted groups that key is in, or -1.

@@ -188,20 +188,24 @@ func (z Group) Msgsize() (s int) {
 func (z *Retention) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
-	if z.EvictedCount == 0 {
+	if z.GroupRemovedAt == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x10
+		zb0001Mask |= 0x4
 	}
-	if z.EvictedBytes == 0 {
+	if z.EvictedCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.AbortBefore == 0 {
+	if z.EvictedBytes == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.AbortBefore == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -221,23 +225,28 @@ func (z *Retention) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "GroupsChangedAt"
 		o = append(o, 0xaf, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x41, 0x74)
 		o = msgp.AppendUint64(o, uint64(z.GroupsChangedAt))
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "GroupRemovedAt"
+			o = append(o, 0xae, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendUint64(o, uint64(z.GroupRemovedAt))
+		}
 		// string "MarkBefore"
 		o = append(o, 0xaa, 0x4d, 0x61, 0x72, 0x6b, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
 		o = msgp.AppendInt64(o, int64(z.MarkBefore))
 		// string "RefreshBefore"
 		o = append(o, 0xad, 0x52, 0x65, 0x66, 0x72, 0x65, 0x73, 0x68, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
 		o = msgp.AppendInt64(o, int64(z.RefreshBefore))
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "EvictedCount"
 			o = append(o, 0xac, 0x45, 0x76, 0x69, 0x63, 0x74, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			o = msgp.AppendInt64(o, z.EvictedCount)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "EvictedBytes"
 			o = append(o, 0xac, 0x45, 0x76, 0x69, 0x63, 0x74, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
 			o = msgp.AppendInt64(o, z.EvictedBytes)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "AbortBefore"
 			o = append(o, 0xab, 0x41, 0x62, 0x6f, 0x72, 0x74, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
 			o = msgp.AppendInt64(o, int64(z.AbortBefore))
@@ -297,25 +306,35 @@ func (z *Retention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.GroupsChangedAt = Version(zb0003)
 			}
-		case "MarkBefore":
+		case "GroupRemovedAt":
 			{
-				var zb0004 int64
-				zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkBefore")
+					err = msgp.WrapError(err, "GroupRemovedAt")
 					return
 				}
-				z.MarkBefore = ClusterTime(zb0004)
+				z.GroupRemovedAt = Version(zb0004)
 			}
-		case "RefreshBefore":
+		case "MarkBefore":
 			{
 				var zb0005 int64
 				zb0005, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "MarkBefore")
+					return
+				}
+				z.MarkBefore = ClusterTime(zb0005)
+			}
+		case "RefreshBefore":
+			{
+				var zb0006 int64
+				zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "RefreshBefore")
 					return
 				}
-				z.RefreshBefore = ClusterTime(zb0005)
+				z.RefreshBefore = ClusterTime(zb0006)
 			}
 		case "EvictedCount":
 			z.EvictedCount, bts, err = msgp.ReadInt64Bytes(bts)
@@ -331,13 +350,13 @@ func (z *Retention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "AbortBefore":
 			{
-				var zb0006 int64
-				zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0007 int64
+				zb0007, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AbortBefore")
 					return
 				}
-				z.AbortBefore = ClusterTime(zb0006)
+				z.AbortBefore = ClusterTime(zb0007)
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -357,6 +376,6 @@ func (z *Retention) Msgsize() (s int) {
 	for za0001 := range z.Groups {
 		s += z.Groups[za0001].Msgsize()
 	}
-	s += 16 + msgp.Uint64Size + 11 + msgp.Int64Size + 14 + msgp.Int64Size + 13 + msgp.Int64Size + 13 + msgp.Int64Size + 12 + msgp.Int64Size
+	s += 16 + msgp.Uint64Size + 15 + msgp.Uint64Size + 11 + msgp.Int64Size + 14 + msgp.Int64Size + 13 + msgp.Int64Size + 13 + msgp.Int64Size + 12 + msgp.Int64Size
 	return
 }

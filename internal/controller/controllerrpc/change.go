@@ -36,6 +36,10 @@ func (c *Change) findDefect() string {
 		return "limits must accompany exactly the change that sets them"
 	case c.Limits != nil:
 		return c.Limits.findDefect()
+	case (c.Kind == StartBackup) != (c.Backup != nil):
+		return "settings must accompany exactly the start of a backup"
+	case c.Backup != nil:
+		return findBackupDefect(c.Backup)
 	case c.Kind == SetWriteRule && !c.RuleKind.IsValid():
 		return fmt.Sprintf("the write rule has unknown kind=%d", c.RuleKind)
 	case slices.ContainsFunc(c.LifecycleRules, func(rule clustermap.LifecycleRule) bool { return rule.ExpirationDays < 0 || rule.AbortUploadDays < 0 }):
@@ -84,6 +88,9 @@ func (c *Change) ListLogAttributes() []any {
 		attributes = append(attributes, c.Role.listLogAttributes()...)
 	case FinalizeUpgrade:
 		attributes = append(attributes, "cluster_version", c.ClusterVersion)
+	case StartBackup:
+		attributes = append(attributes, "archive", c.Backup.URL, "buckets", c.Backup.Buckets)
+		attributes = append(attributes, "interval", c.Backup.Interval.String(), "keep", c.Backup.Keep.String())
 	case RotateAccessKey:
 		attributes = append(attributes, "overlap", c.AccessKey.Overlap.String())
 	}

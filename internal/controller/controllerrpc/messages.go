@@ -50,6 +50,7 @@ type Request struct {
 	Status   bool                 `msg:",omitempty"`
 	Plan     *Plan                `msg:",omitempty"`
 	Gateways *GatewaySummary      `msg:",omitempty"`
+	Backup   *BackupUpdate        `msg:",omitempty"`
 	// OwnershipStatus asks for a Status without gateways and storage.
 	OwnershipStatus bool `msg:",omitempty"`
 	// Recipient, unless it is 0, is the only incarnation that may execute the request. No other history has it (R32).
@@ -150,6 +151,9 @@ const (
 	UpdateRole
 	DeleteRole
 	FinalizeUpgrade
+	StartBackup
+	StopBackup
+	RequestRestorePoint
 )
 
 // Change is a change of configuration. It applies at most once for each Request.ID (P4).
@@ -173,6 +177,8 @@ type Change struct {
 	Role      *RoleChange              `msg:",omitempty"`
 	// ClusterVersion is the version that a FinalizeUpgrade activates.
 	ClusterVersion clusterversion.Version `msg:",omitempty"`
+	// Backup accompanies a StartBackup.
+	Backup *clustermap.BackupSettings `msg:",omitempty"`
 	// CheckedDrains makes a DrainServer fail with ErrDrainsChanged if the map has a drained name that it lacks.
 	CheckedDrains *DrainCheck `msg:",omitempty"`
 	// IsMetadataServer is set if the caller's configuration has a metadata server named Name. The map lists one only while it runs.

@@ -283,8 +283,8 @@ func (z Announcement) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.LifecycleRules == nil {
 		zb0001Len--
@@ -314,24 +314,28 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.CheckedDrains == nil {
+	if z.Backup == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.IsMetadataServer == false {
+	if z.CheckedDrains == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Actor == "" {
+	if z.IsMetadataServer == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Authorization == nil {
+	if z.Actor == "" {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Authorization == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -418,6 +422,19 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint16(o, uint16(z.ClusterVersion))
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Backup"
+			o = append(o, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+			if z.Backup == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Backup.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Backup")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "CheckedDrains"
 			o = append(o, 0xad, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x73)
 			if z.CheckedDrains == nil {
@@ -432,17 +449,17 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "IsMetadataServer"
 			o = append(o, 0xb0, 0x49, 0x73, 0x4d, 0x65, 0x74, 0x61, 0x64, 0x61, 0x74, 0x61, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
 			o = msgp.AppendBool(o, z.IsMetadataServer)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Actor"
 			o = append(o, 0xa5, 0x41, 0x63, 0x74, 0x6f, 0x72)
 			o = msgp.AppendString(o, z.Actor)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Authorization"
 			o = append(o, 0xad, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x7a, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 			if z.Authorization == nil {
@@ -609,6 +626,23 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.ClusterVersion = clusterversion.Version(zb0006)
 			}
+		case "Backup":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Backup = nil
+			} else {
+				if z.Backup == nil {
+					z.Backup = new(clustermap.BackupSettings)
+				}
+				bts, err = z.Backup.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Backup")
+					return
+				}
+			}
 		case "CheckedDrains":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -709,7 +743,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Change) Msgsize() (s int) {
-	s = 1 + 8 + z.Request.Msgsize() + 10 + msgp.Int64Size + 5 + msgp.Uint8Size + 5 + msgp.StringPrefixSize + len(z.Name) + 15 + msgp.ArrayHeaderSize
+	s = 3 + 8 + z.Request.Msgsize() + 10 + msgp.Int64Size + 5 + msgp.Uint8Size + 5 + msgp.StringPrefixSize + len(z.Name) + 15 + msgp.ArrayHeaderSize
 	for za0001 := range z.LifecycleRules {
 		s += z.LifecycleRules[za0001].Msgsize()
 	}
@@ -731,7 +765,13 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.Role.Msgsize()
 	}
-	s += 15 + msgp.Uint16Size + 14
+	s += 15 + msgp.Uint16Size + 7
+	if z.Backup == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Backup.Msgsize()
+	}
+	s += 14
 	if z.CheckedDrains == nil {
 		s += msgp.NilSize
 	} else {
@@ -2400,8 +2440,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Member == nil {
 		zb0001Len--
@@ -2431,17 +2471,21 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.OwnershipStatus == false {
+	if z.Backup == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Recipient == 0 {
+	if z.OwnershipStatus == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Placeholder == "" {
+	if z.Recipient == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Placeholder == "" {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2545,16 +2589,29 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Backup"
+			o = append(o, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+			if z.Backup == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Backup.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Backup")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "OwnershipStatus"
 			o = append(o, 0xaf, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x73, 0x68, 0x69, 0x70, 0x53, 0x74, 0x61, 0x74, 0x75, 0x73)
 			o = msgp.AppendBool(o, z.OwnershipStatus)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Recipient"
 			o = append(o, 0xa9, 0x52, 0x65, 0x63, 0x69, 0x70, 0x69, 0x65, 0x6e, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.Recipient))
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Placeholder"
 			o = append(o, 0xab, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x68, 0x6f, 0x6c, 0x64, 0x65, 0x72)
 			o = msgp.AppendString(o, z.Placeholder)
@@ -2724,6 +2781,23 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Backup":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Backup = nil
+			} else {
+				if z.Backup == nil {
+					z.Backup = new(BackupUpdate)
+				}
+				bts, err = z.Backup.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Backup")
+					return
+				}
+			}
 		case "OwnershipStatus":
 			z.OwnershipStatus, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2795,6 +2869,12 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Gateways.Msgsize()
+	}
+	s += 7
+	if z.Backup == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Backup.Msgsize()
 	}
 	s += 16 + msgp.BoolSize + 10 + msgp.Uint64Size + 12 + msgp.StringPrefixSize + len(z.Placeholder)
 	return

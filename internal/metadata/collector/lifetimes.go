@@ -133,6 +133,9 @@ func (c *retentionChange) applyChange(draft *clustermap.Draft) {
 		next.Groups = c.updateGroups(&draft.Map, &bucket, lifetimes[index], ages, &availableBytes)
 		if !slices.EqualFunc(next.Groups, bucket.Retention.Groups, func(left, right clustermap.Group) bool { return left.Prefix == right.Prefix }) {
 			next.GroupsChangedAt = draft.Version
+			if !clustermap.IncludesGroups(next.Groups, bucket.Retention.Groups) {
+				next.GroupRemovedAt = draft.Version
+			}
 		}
 		if bucket.Limits.CacheBytes == 0 {
 			next.RefreshBefore, next.MarkBefore, next.AbortBefore = 0, 0, 0

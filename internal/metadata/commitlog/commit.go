@@ -129,7 +129,7 @@ func (l *Log) markWritten(written *pendingBatch, latency, copyLateTime time.Dura
 
 // needsFenceCheck requires l.mutex. A get commits every written batch, but one that awaits its protection starts none.
 func (l *Log) needsFenceCheck() bool {
-	return len(l.unchecked) > 0 || l.committed < max(l.released, l.dueSequence)
+	return len(l.unchecked) > 0 && l.hold == nil || l.committed < max(l.released, l.dueSequence)
 }
 
 // startChecker requires l.mutex.
@@ -151,7 +151,9 @@ func (l *Log) runFenceChecks() {
 			l.mutex.Unlock()
 			return
 		}
-		waiters, l.unchecked = l.unchecked, waiters[:0]
+		if waiters = waiters[:0]; l.hold == nil { // R48
+			waiters, l.unchecked = l.unchecked, waiters
+		}
 		coveredPrefix, coveredReplayStart := l.writtenPrefix, l.writtenReplayStart
 		l.mutex.Unlock()
 

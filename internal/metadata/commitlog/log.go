@@ -110,6 +110,8 @@ type Log struct {
 	spare *pendingBatch
 	// unchecked holds the waiters that need only a fence get that has not yet started.
 	unchecked []Waiter
+	// hold, unless it is nil, keeps unchecked from the fence gets.
+	hold *Hold
 	// dueSequence is the last batch that the lease needs committed, although it may not be released.
 	dueSequence uint64
 	protection  protection

@@ -1,7 +1,7 @@
 package index
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple manifestRecord runRecord summaryRecord sampleRecord separatorTable
+//msgp:vartuple manifestRecord journalRecord runRecord summaryRecord sampleRecord separatorTable
 //msgp:limit arrays:1048576
 
 // msgp applies the limit on arrays to byte slices too. Each byte slice therefore has its own limit, backend.MaxValueBytes.
@@ -13,6 +13,15 @@ const formatVersion = 2
 type manifestRecord struct {
 	// Runs is ordered newest first.
 	Runs []runRecord
+	// Journal is absent before format 8.
+	Journal journalRecord
+}
+
+// journalRecord is the stored form of a journal. A run's name has the position of its flush.
+type journalRecord struct {
+	FloorEpoch    uint64
+	FloorSequence uint32
+	Runs          []runRecord
 }
 
 // runRecord describes a run in a manifest. A run's backend values are numbered

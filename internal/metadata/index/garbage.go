@@ -65,6 +65,9 @@ func (x *Index) collectReferences() map[string]bool {
 		for _, listed := range inUse.runs {
 			referenced[listed.Name] = true
 		}
+		for _, name := range inUse.journal.listNames() {
+			referenced[name] = true
+		}
 	}
 	return referenced
 }

@@ -46,6 +46,7 @@ type state struct {
 	runs   []*run
 	// filters has an element for each run.
 	filters []runFilter
+	journal journal
 }
 
 // Statistics describes the size of an Index.
@@ -83,7 +84,7 @@ func (s *Store) Open(shard clustermap.ShardID, epoch clustermap.Version, manifes
 		if err != nil {
 			return nil, fmt.Errorf("open index of shard=%d epoch=%d manifest=%q: %w", shard, epoch, manifest, err)
 		}
-		x.inventory.valueCounts[manifest] = 1
+		x.inventory.valueCounts[manifest], x.state.journal = 1, x.openJournal(&record.Journal)
 		for _, description := range record.Runs {
 			x.state.runs = append(x.state.runs, x.newRun(description))
 			x.inventory.valueCounts[description.Name] = description.getValueCount()
@@ -91,7 +92,7 @@ func (s *Store) Open(shard clustermap.ShardID, epoch clustermap.Version, manifes
 	}
 	s.adoptPrefetched(shard, x.state.runs)
 	x.state.filters = collectFilters(x.state.runs)
-	x.inventory.manifests = []manifestReference{newManifestReference(manifest, x.state.runs)}
+	x.inventory.manifests = []manifestReference{newManifestReference(manifest, x.state)}
 	return x, nil
 }
 
@@ -255,6 +256,7 @@ func (x *Index) Freeze() bool {
 			frozen:  slices.Concat([]*memtable{current.active}, current.frozen),
 			runs:    current.runs,
 			filters: collectFilters(current.runs),
+			journal: current.journal,
 		}
 	}
 	return len(x.state.frozen) > 0

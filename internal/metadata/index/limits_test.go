@@ -49,7 +49,7 @@ func TestManifestOfLargeRunWithLongKeysDecodes(t *testing.T) {
 		separators[index] = fmt.Appendf(nil, "%08d%s", index, bytes.Repeat([]byte{'k'}, 1016))
 	}
 	record := runRecord{Segments: newSeparatorTable(separators), LastKey: separators[len(separators)-1], SummaryNumbers: make([]uint32, len(separators))}
-	value, err := encodeManifest([]*run{{runRecord: record}})
+	value, err := encodeManifest(&state{runs: []*run{{runRecord: record}}})
 	require.NoError(t, err)
 	decoded, err := decodeManifest(value)
 	require.NoError(t, err)

@@ -11,15 +11,18 @@ import (
 
 // manifestReference records which runs a manifest names.
 type manifestReference struct {
-	name     string
-	runNames []string
+	name string
+	// runNames ends with those of the journal.
+	runNames     []string
+	journalFloor FlushPosition
 }
 
-func newManifestReference(name string, runs []*run) manifestReference {
-	reference := manifestReference{name: name}
-	for _, listed := range runs {
+func newManifestReference(name string, current *state) manifestReference {
+	reference := manifestReference{name: name, journalFloor: current.journal.floor}
+	for _, listed := range current.runs {
 		reference.runNames = append(reference.runNames, listed.Name)
 	}
+	reference.runNames = append(reference.runNames, current.journal.listNames()...)
 	return reference
 }
 
@@ -30,17 +33,18 @@ func newManifestReference(name string, runs []*run) manifestReference {
 func (x *Index) WriteManifest() (name string, err error) {
 	x.manifestMutex.Acquire(1, sched.Forever)
 	defer x.manifestMutex.Release(1)
+	x.limitJournal()
 	// The snapshot keeps the runs referenced until the manifest does.
 	snapshot := x.NewSnapshot()
 	defer snapshot.Close()
-	reference := newManifestReference("", snapshot.state.runs)
+	reference := newManifestReference("", snapshot.state)
 	x.mutex.Lock()
 	previous := x.inventory.manifests[len(x.inventory.manifests)-1]
 	x.mutex.Unlock()
-	if slices.Equal(previous.runNames, reference.runNames) {
+	if slices.Equal(previous.runNames, reference.runNames) && previous.journalFloor == reference.journalFloor {
 		return previous.name, nil
 	}
-	value, err := encodeManifest(snapshot.state.runs)
+	value, err := encodeManifest(snapshot.state)
 	if err != nil {
 		return "", err
 	}
@@ -77,9 +81,9 @@ func (x *Index) readManifest(name string) (*manifestRecord, error) {
 	return decodeManifest(value)
 }
 
-func encodeManifest(runs []*run) ([]byte, error) {
-	var record manifestRecord
-	for _, listed := range runs {
+func encodeManifest(current *state) ([]byte, error) {
+	record := manifestRecord{Journal: current.journal.encode()}
+	for _, listed := range current.runs {
 		record.Runs = append(record.Runs, listed.runRecord)
 	}
 	payload, err := record.MarshalMsg(nil)
@@ -91,7 +95,7 @@ func decodeManifest(value []byte) (*manifestRecord, error) {
 	if err := unwrapRecord(value, &record); err != nil {
 		return nil, err
 	}
-	for _, listed := range record.Runs {
+	for _, listed := range slices.Concat(record.Runs, record.Journal.Runs) {
 		if !listed.Segments.isValid() || len(listed.SummaryNumbers) != len(listed.Segments.Ends) {
 			return nil, fmt.Errorf("%w: run=%q has an inconsistent list of %d segments", ErrMalformed, listed.Name, len(listed.SummaryNumbers))
 		}

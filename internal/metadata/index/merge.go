@@ -20,6 +20,8 @@ type rewrite struct {
 	sources []cursor
 	// olderRuns holds every run that is older than the sources.
 	olderRuns []*run
+	// isFlush is set for a flush, and isJournaled if the journal keeps its output.
+	isFlush, isJournaled bool
 	// updateEntry may change the date or the kind of each entry.
 	updateEntry func(item *entry)
 	// beforePut and isUrgent are as in runWriter.
@@ -42,6 +44,8 @@ func (x *Index) Flush(now clustermap.ClusterTime, throttle func(byteCount int)) 
 	byteCount, err := x.executeRewrite(&rewrite{
 		sources:     appendMemtableCursors(nil, start.frozen),
 		olderRuns:   start.runs,
+		isFlush:     true,
+		isJournaled: x.store.keepsJournal(),
 		updateEntry: func(item *entry) { item.date = now },
 		isUrgent:    func() bool { return throttle == nil },
 		beforePut: func(byteCount int) error {
@@ -181,6 +185,9 @@ func (x *Index) executeRewrite(job *rewrite) (int64, error) {
 	if err == nil {
 		x.state = job.replaceSources(*x.state, output)
 		x.state.filters = collectFilters(x.state.runs)
+		if job.isFlush {
+			x.state.journal = x.state.journal.addFlush(getFlushPosition(writer.record.Name), output, job.isJournaled)
+		}
 	}
 	return writer.record.ByteCount, err
 }
@@ -192,7 +199,7 @@ func (r *rewrite) writeRun(writer *runWriter) ([]*run, error) {
 	for ; item != nil; item, err = merged.readEntry() {
 		r.updateEntry(item)
 		hash := hashKey(item.key)
-		if item.kind == KindDelete && !r.mayShadow(item.key, hash) {
+		if item.kind == KindDelete && !r.isJournaled && !r.mayShadow(item.key, hash) {
 			continue
 		}
 		if writer.record.EntryCount%shadowingSampleInterval == 0 {

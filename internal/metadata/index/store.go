@@ -69,6 +69,9 @@ type Options struct {
 	IsSpaceLow func() bool
 	// While space is low, one merge with at least LowSpaceMergeBytes of input runs, and smaller ones until they have as much together.
 	LowSpaceMergeBytes int64
+	// IsBackupRunning, if set, reports whether flushes must be kept in a journal of up to MaxJournalRunCount runs. It does not block.
+	IsBackupRunning    func() bool
+	MaxJournalRunCount int
 	// GetUnflushedBytes, if set, returns the size of the log that flushes have yet to cover. It does not block.
 	GetUnflushedBytes func() uint64
 	// ReadWriteTime, if set, returns the time that Cutoffs compares for a KindSet entry, or clustermap.EndOfTime if it has none.
@@ -86,6 +89,7 @@ func GetDefaultOptions() Options {
 		MergeRatio:          6,
 		MinRunBytes:         16 << 10,
 		MaxRunCount:         32,
+		MaxJournalRunCount:  256,
 		MaxGarbagePercent:   40,
 		MergeConcurrency:    4,
 		MergeBytesPerSecond: 128 << 20,
