@@ -10,7 +10,7 @@ import (
 )
 
 func newBackupCommand() *cobra.Command {
-	return newCommandGroup("backup", "Back up the cluster", newMarkCommand())
+	return newCommandGroup("backup", "Back up the cluster", newBackupListCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(), newMarkCommand())
 }
 
 func newMarkCommand() *cobra.Command {

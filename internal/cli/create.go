@@ -29,18 +29,22 @@ It needs all backend servers and most storage servers, and fails if a node has d
 		if err := requestCreation(c, *timeout); err != nil {
 			return err
 		}
-		_, err := pollStatus(c, *timeout, func(status *admin.Status) (string, error) {
-			if status.IsSettled() {
-				return "", nil
-			}
-			return status.FormatProblems(), nil
-		})
-		if err != nil {
+		if err := waitUntilHealthy(c, *timeout); err != nil {
 			return fmt.Errorf("the cluster is created, but not yet healthy: %w; see 'tenure status --wait 10m'", err)
 		}
 		c.printf("The cluster is created and healthy.\n")
 		return nil
 	})
+}
+
+func waitUntilHealthy(c adminContext, timeout time.Duration) error {
+	_, err := pollStatus(c, timeout, func(status *admin.Status) (string, error) {
+		if status.IsSettled() {
+			return "", nil
+		}
+		return status.FormatProblems(), nil
+	})
+	return err
 }
 
 func requestCreation(c adminContext, timeout time.Duration) error {

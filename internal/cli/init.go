@@ -22,6 +22,7 @@ type initOptions struct {
 	layout    config.Layout
 	useTLS    bool
 	planned   plannedSize
+	from      *sourceFlags
 }
 
 func newInitCommand() *cobra.Command {
@@ -59,6 +60,10 @@ The number of shards is fixed at the first start, so state the size that you pla
 	flags.IntVar(&options.layout.BasePort, "base-port", 7000, "first of the 400 ports for calls between nodes and for monitoring")
 	flags.BoolVar(&options.useTLS, "tls", false, "use mutual TLS between nodes (default true, unless every host is a loopback address)")
 	flags.BoolVar(&settings.Monitoring.Pprof, "pprof", false, "serve pprof on every node")
+	options.from = addNewClusterFlags(command, "")
+	for _, name := range []string{"shard-count", "planned-objects", "planned-writes"} {
+		command.MarkFlagsMutuallyExclusive("from", name)
+	}
 	return command
 }
 
@@ -86,6 +91,10 @@ func (o *initOptions) writeConfig(command *cobra.Command, settings *config.Confi
 			return err
 		}
 	}
+	creation, err := o.adoptArchivedSettings(settings)
+	if err != nil {
+		return err
+	}
 	if o.useTLS || !command.Flags().Changed("tls") && !settings.IsLoopbackOnly() {
 		if err := settings.EnableTLS(); err != nil {
 			return err
@@ -102,8 +111,25 @@ func (o *initOptions) writeConfig(command *cobra.Command, settings *config.Confi
 	for _, node := range settings.Nodes {
 		fmt.Fprintf(table, "  on %s:\ttenure %s --config %s --name %s\n", node.Host, node.Role, o.path, node.Name)
 	}
-	fmt.Fprintf(table, "\nThen create the cluster, once and from any host:\n\n  tenure create --config %s\n", o.path)
+	fmt.Fprintf(table, "\nThen create the cluster, once and from any host:\n\n  tenure %s --config %s\n", creation, o.path)
 	fmt.Fprintf(table, "\nIts count of %s.\nThat count is fixed once the cluster is created; see --planned-objects and --planned-writes.\n",
 		describeShardCount(settings.Cluster.ShardCount))
 	return table.Flush()
+}
+
+// adoptArchivedSettings applies --from, and returns the command that creates the cluster.
+func (o *initOptions) adoptArchivedSettings(settings *config.Config) (creation string, err error) {
+	if isRestore, err := o.from.isUsed(); !isRestore {
+		return "create", err
+	}
+	configure, err := o.from.prepareSettings()
+	if err != nil {
+		return "", err
+	}
+	configure(settings)
+	location, err := o.from.getLocation()
+	if creation = "restore --from " + location.URL; location.IsBucket() {
+		creation += " --endpoint " + location.Endpoint
+	}
+	return creation, err
 }

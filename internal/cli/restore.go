@@ -28,23 +28,41 @@ type restoreOptions struct {
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore",
-		Short: "Make the unpacked directories of a backup a cluster again",
-		Long: `Make the unpacked directories of a backup a cluster again.
+		Short: "Restore a whole cluster from an archive, or from unpacked directories",
+		Long: `Restore a whole cluster from an archive, or from unpacked directories.
 
-The directories and the configuration file get a new cluster.id, so no process
-or disk that has missed the restore can join. Nothing changes unless all
+With --from, run it instead of 'tenure create', on nodes that run with empty disks
+and the file of 'tenure init --from'. The cluster serves no key until it is complete.
+A repeated command continues, and commands on several machines share the work.
+
+Without --from, the directories and the configuration file get a new cluster.id,
+so no process or disk that has missed the restore can join. Nothing changes unless all
 directories are stopped, and are from one backup. After an interruption, repeat
 the command.
 
 Without a subcommand, all directories must be on this machine. Otherwise run
 'inspect' on every host, 'plan' on one, and 'apply' on every host, with a
 directory that all of them share, or that you copy between the steps.`,
-		Example: `  tenure restore --config tenure-data
+		Example: `  tenure restore --from /mnt/backup/tenure --at "2030-01-31 14:05"
+  tenure restore --config tenure-data
   tenure restore inspect /mnt/backup/restore`,
 		Args: cobra.NoArgs,
 	}
 	getConfigPath, options := addConfigPathFlag(command), addRestoreFlags(command)
+	from := addSourceFlags(command, clusterTimeUsage)
+	for _, name := range []string{"absent", "unverified", "drill"} {
+		command.MarkFlagsMutuallyExclusive("from", name)
+	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if isFromArchive, err := from.isUsed(); err != nil {
+			return err
+		} else if isFromArchive {
+			settings, err := config.Load(getConfigPath())
+			if err != nil {
+				return explainConfigError(err)
+			}
+			return restoreCluster(command.Context(), from, settings, command.OutOrStdout(), command.ErrOrStderr())
+		}
 		return runOnHost(getConfigPath(), func(host *restore.Host) error {
 			plan, err := options.buildPlan(host.Settings, host.Describe(), command.OutOrStdout())
 			if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -35,13 +36,17 @@ func newUpCommand() *cobra.Command {
 The directory keeps the data, the credentials and the logs. An omitted flag keeps
 its value from the previous start. While the cluster is ready, DIR/cluster.json
 lists its endpoints, credentials and processes. A process that exits is reported
-and not restarted: run its "command" from cluster.json to restart it.`,
+and not restarted: run its "command" from cluster.json to restart it.
+
+With --from, a new directory is first restored from an archive. After an
+interruption, repeat the command.`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", defaultDirectory, "directory of the cluster")
 	flags.StringVar(&options.Backend, "backend", "", `metadata backend: ordered or widecolumn (default "ordered")`)
 	hasTLS := flags.Bool("tls", false, "use mutual TLS between nodes, as a cluster on several machines does")
+	from := addNewClusterFlags(command, clusterTimeUsage)
 	numbers := []struct {
 		name, usage                    string
 		value                          *int
@@ -68,12 +73,26 @@ and not restarted: run its "command" from cluster.json to restart it.`,
 		if flags.Changed("tls") {
 			options.HasTLS = hasTLS
 		}
-		return runLocalCluster(command.Context(), options, command.OutOrStdout(), command.ErrOrStderr())
+		if err := prepareLocalRestore(&options, from); err != nil {
+			return err
+		}
+		return runLocalCluster(command.Context(), options, from, command.OutOrStdout(), command.ErrOrStderr())
 	}
 	return command
 }
 
-func runLocalCluster(ctx context.Context, options localcluster.Options, stdout, stderr io.Writer) (err error) {
+// prepareLocalRestore leaves an existing configuration unchanged, since its directory may hold another cluster.
+func prepareLocalRestore(options *localcluster.Options, from *sourceFlags) (err error) {
+	if options.IsRestore, err = from.isUsed(); !options.IsRestore {
+		return err
+	}
+	if _, err = os.Stat(filepath.Join(options.Directory, config.FileName)); errors.Is(err, fs.ErrNotExist) {
+		options.Configure, err = from.prepareSettings()
+	}
+	return err
+}
+
+func runLocalCluster(ctx context.Context, options localcluster.Options, from *sourceFlags, stdout, stderr io.Writer) (err error) {
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
 	if !signal.Ignored(syscall.SIGHUP) { // nohup ignores it.
@@ -95,7 +114,8 @@ func runLocalCluster(ctx context.Context, options localcluster.Options, stdout, 
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
-	if !slices.ContainsFunc(cluster.GetProcesses(config.RoleBackend), func(process *localcluster.Process) bool { return !datadir.IsBlank(process.DataDirectory) }) {
+	isUsed := func(process *localcluster.Process) bool { return !datadir.IsBlank(process.DataDirectory) }
+	if !options.IsRestore && !slices.ContainsFunc(cluster.GetProcesses(config.RoleBackend), isUsed) {
 		return fmt.Errorf("%s belongs to an existing cluster, but every backend directory is missing or empty; restore them, or delete %s to start a new cluster", cluster.ConfigPath, cluster.Directory)
 	}
 	if !slices.ContainsFunc(cluster.GetProcesses(config.RoleBackend), func(process *localcluster.Process) bool {
@@ -106,6 +126,14 @@ func runLocalCluster(ctx context.Context, options localcluster.Options, stdout, 
 	}
 	if err := cluster.CheckPorts(); err != nil {
 		return fmt.Errorf("%w; stop the program that uses the port, or pass another --base-port", err)
+	}
+	if options.IsRestore {
+		if err := cluster.StartProcesses(); err != nil {
+			return err
+		}
+		if err := restoreCluster(ctx, from, cluster.Config, stdout, stderr); err != nil {
+			return err
+		}
 	}
 	readyCtx, cancel := context.WithTimeout(ctx, upReadyTimeout)
 	defer cancel()

@@ -28,8 +28,8 @@ type ImportedEntry struct {
 // DecodeImportedEntry returns an entry that refers to key and value.
 func DecodeImportedEntry(key, value []byte, kind index.Kind, date clustermap.ClusterTime) (ImportedEntry, error) {
 	imported := ImportedEntry{Key: key, Kind: kind, Date: date, value: value}
-	if len(key) == 0 || key[0] == rangeUsage {
-		return imported, fmt.Errorf("import key=%q: %w", key, errMalformedKey)
+	if len(key) == 0 || key[0] == rangeUsage || kind >= index.KindDelete {
+		return imported, fmt.Errorf("import key=%q of kind=%d: %w", key, kind, errMalformedKey)
 	}
 	if !isCountedKey(key) {
 		return imported, nil

@@ -38,6 +38,8 @@ type Options struct {
 	BasePort int
 	// HasTLS, if set, turns mutual TLS between the nodes on or off.
 	HasTLS *bool
+	// IsRestore leaves the creation of a new cluster to `tenure restore --from`.
+	IsRestore bool
 	// Configure, if set, edits the configuration before it is saved.
 	Configure func(*config.Config)
 	// WrapCommand, if set, rewrites a node's command. A wrapper must exec the node, as `ip netns exec` does.
@@ -127,6 +129,17 @@ func (c *Cluster) CheckPorts() error {
 
 // Start starts every process that is not running, waits until writes succeed, and writes DescriptionFileName.
 func (c *Cluster) Start(ctx context.Context) error {
+	if err := c.StartProcesses(); err != nil {
+		return err
+	}
+	if err := c.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	return datadir.WriteJSON(filepath.Join(c.Directory, DescriptionFileName), c.Describe())
+}
+
+// StartProcesses starts every process that is not running, and waits for none.
+func (c *Cluster) StartProcesses() error {
 	for _, process := range slices.Backward(c.Processes) {
 		if process.IsRunning() {
 			continue
@@ -135,10 +148,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := c.WaitUntilReady(ctx); err != nil {
-		return err
-	}
-	return datadir.WriteJSON(filepath.Join(c.Directory, DescriptionFileName), c.Describe())
+	return nil
 }
 
 // WaitUntilReady waits until every process reports readiness. It fails as soon as one is not running.

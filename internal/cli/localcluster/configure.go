@@ -66,7 +66,7 @@ func prepareConfig(path string, options Options) (*config.Config, error) {
 	if err := settings.Save(path); err != nil {
 		return nil, err
 	}
-	if settings, err = config.Load(path); err == nil && isNew {
+	if settings, err = config.Load(path); err == nil && isNew && !options.IsRestore {
 		err = datadir.WriteCreationPermit(settings.GetNodes(config.RoleBackend)[0].DataDirectory)
 	}
 	return settings, err

@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tenure/internal/archive"
+	"tenure/internal/archive/store"
+	"tenure/internal/node/archiverestore"
+	"tenure/internal/node/config"
+)
+
+// sourceFlags are the flags with which a command selects an archive and one of its restore points.
+type sourceFlags struct {
+	command     *cobra.Command
+	getLocation func() (store.Location, error)
+	timeText    string
+	secretPath  string
+}
+
+// addSourceFlags adds --from, and --at unless atUsage is empty.
+func addSourceFlags(command *cobra.Command, atUsage string) *sourceFlags {
+	flags := &sourceFlags{command: command, getLocation: addArchiveFlags(command, "from")}
+	if atUsage != "" {
+		command.Flags().StringVar(&flags.timeText, "at", "", atUsage+": "+archiverestore.TimeExamples)
+	}
+	return flags
+}
+
+// addNewClusterFlags adds the flags with which a command writes the configuration of a cluster that is to be restored.
+func addNewClusterFlags(command *cobra.Command, atUsage string) *sourceFlags {
+	flags := addSourceFlags(command, atUsage)
+	command.Flags().StringVar(&flags.secretPath, "secret-file", "",
+		"with --from: a file with the archived cluster's cluster.secret, or its configuration file, whose S3 key is then kept too")
+	return flags
+}
+
+// isUsed reports whether --from is given. It returns an error for a flag that needs it.
+func (f *sourceFlags) isUsed() (bool, error) {
+	flags := f.command.Flags()
+	for _, name := range []string{"at", "secret-file", "endpoint", "region", "ca-file"} {
+		if flags.Changed(name) && !flags.Changed("from") {
+			return false, fmt.Errorf("--%s needs --from, the archive to restore", name)
+		}
+	}
+	return flags.Changed("from"), nil
+}
+
+// openSource returns the archive, and the moment of --at, which is zero for the newest restore point.
+func (f *sourceFlags) openSource() (source *archiverestore.Source, moment time.Time, err error) {
+	if f.command.Flags().Changed("at") {
+		if moment, err = archiverestore.ParseTime(f.timeText, time.Now()); err != nil {
+			return nil, moment, fmt.Errorf("--at %w", err)
+		}
+	}
+	location, err := f.getLocation()
+	if err != nil {
+		return nil, moment, err
+	}
+	opened, err := store.Open(location)
+	if err == nil {
+		source, err = archiverestore.OpenSource(opened, location.URL)
+	}
+	return source, moment, err
+}
+
+// readPoint returns the archive, and the restore point that the flags select.
+func (f *sourceFlags) readPoint() (*archiverestore.Source, *archive.Point, error) {
+	source, moment, err := f.openSource()
+	if err != nil {
+		return nil, nil, err
+	}
+	id, err := source.SelectPoint(moment)
+	if err != nil {
+		return nil, nil, err
+	}
+	point, err := source.ReadPoint(id)
+	return source, point, err
+}
+
+// prepareSettings returns a function that gives a new configuration what it must share with the archived cluster.
+func (f *sourceFlags) prepareSettings() (func(*config.Config), error) {
+	source, point, err := f.readPoint()
+	if err != nil {
+		return nil, err
+	}
+	if f.secretPath == "" {
+		return nil, errors.New("--from needs --secret-file, a file with the cluster.secret of the archived cluster, or its configuration file")
+	}
+	archived, err := readArchivedSecrets(f.secretPath)
+	if err != nil {
+		return nil, fmt.Errorf("--secret-file: %w", err)
+	}
+	if err := source.CheckSecret(archived.Cluster.Secret); err != nil {
+		return nil, fmt.Errorf("--secret-file %s: %w", f.secretPath, err)
+	}
+	return func(settings *config.Config) {
+		settings.Cluster.Secret, settings.Cluster.ShardCount = archived.Cluster.Secret, len(point.Shards)
+		if archived.S3.AccessKey != "" {
+			settings.S3.AccessKey, settings.S3.SecretKey, settings.S3.Region = archived.S3.AccessKey, archived.S3.SecretKey, archived.S3.Region
+		}
+	}, nil
+}
+
+// readArchivedSecrets reads a configuration file, or a file with only the secret, which may still have its key and quotes.
+func readArchivedSecrets(path string) (*config.Config, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return config.Load(path)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if bytes.Contains(content, []byte("[cluster]")) {
+		return config.Parse(path, content)
+	}
+	secret := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
+	if key, value, hasKey := strings.Cut(secret, "="); hasKey && strings.TrimSpace(key) == "secret" {
+		secret = value
+	}
+	var settings config.Config
+	settings.Cluster.Secret = strings.Trim(secret, `"' `)
+	return &settings, nil
+}
+
+// cancelOnInterrupt returns a context that the first SIGINT or SIGTERM cancels. A second one ends the process.
+func cancelOnInterrupt(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, stop := signal.NotifyContext(parent, syscall.SIGINT, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx, stop
+}
+
+// runWithProgress calls task, and meanwhile prints the result of describe periodically.
+func runWithProgress(output io.Writer, describe func() string, task func() error) error {
+	var printer sync.WaitGroup
+	defer printer.Wait()
+	done, startTime := make(chan struct{}), time.Now()
+	defer close(done)
+	printer.Go(func() {
+		for ticks := time.Tick(progressInterval); ; {
+			select {
+			case <-done:
+				return
+			case <-ticks:
+				fmt.Fprintf(output, "%5.0f s  %s\n", time.Since(startTime).Seconds(), describe())
+			}
+		}
+	})
+	return task()
+}

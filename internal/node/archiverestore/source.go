@@ -1,0 +1,112 @@
+// Package archiverestore reads a backup: it verifies an archive, copies a prefix from it into a running cluster, and fills a new cluster from it.
+// It runs in an administration command, on ordinary goroutines. Its memory depends on the concurrency, and not on the number of objects.
+package archiverestore
+
+import (
+	"crypto/hmac"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tenure/internal/archive"
+	"tenure/internal/archive/store"
+	"tenure/internal/cluster/clustermap"
+)
+
+// TimeLayout has the precision of a restore point, so that ParseTime of the result selects that point.
+const TimeLayout = "2006-01-02T15:04:05.000Z07:00"
+
+// Source is an opened archive.
+type Source struct {
+	Store  store.Store
+	URL    string
+	Header *archive.Header
+	// Points lists the restore points when the archive was opened, oldest first.
+	Points []archive.PointID
+}
+
+// OpenSource reads the header and lists the restore points of the archive in opened. url names it in errors.
+func OpenSource(opened store.Store, url string) (*Source, error) {
+	points, err := archive.ListPoints(opened)
+	if err != nil {
+		return nil, err
+	}
+	header, err := archive.ReadHeader(opened)
+	if errors.Is(err, store.ErrNotFound) && len(points) == 0 {
+		return nil, fmt.Errorf("%s is no archive of 'tenure backup start': %w", url, err)
+	}
+	return &Source{Store: opened, URL: url, Header: header, Points: points}, err
+}
+
+// SelectPoint returns the newest restore point that is not after moment, or the newest of all if moment is zero.
+func (s *Source) SelectPoint(moment time.Time) (archive.PointID, error) {
+	if len(s.Points) == 0 {
+		return archive.PointID{}, fmt.Errorf("%s has no restore point yet; 'tenure status' shows the progress of the first copy", s.URL)
+	}
+	for _, id := range slices.Backward(s.Points) {
+		if moment.IsZero() || !id.GetTime().After(moment) {
+			return id, nil
+		}
+	}
+	return archive.PointID{}, fmt.Errorf("%s has no restore point at or before %s; its oldest is %s",
+		s.URL, moment.UTC().Format(TimeLayout), FormatPointTime(s.Points[0]))
+}
+
+// ReadPoint returns the restore point with id.
+func (s *Source) ReadPoint(id archive.PointID) (*archive.Point, error) {
+	point, _, err := archive.ReadPoint(s.Store, id)
+	return point, err
+}
+
+// CheckSecret returns an error unless secret is the cluster.secret of the archived cluster, from which the secrets of its access keys derive.
+func (s *Source) CheckSecret(secret string) error {
+	if !hmac.Equal(archive.ComputeSecretCheck([]byte(secret)), s.Header.SecretCheck) {
+		return fmt.Errorf("cluster.secret is not that of the cluster %q, which wrote %s, so the restored access keys would not work", s.Header.ClusterID, s.URL)
+	}
+	return nil
+}
+
+// isPruned reports whether the backup has deleted the restore point with id, and so perhaps its files, since the archive was opened.
+func (s *Source) isPruned(id archive.PointID) bool {
+	_, err := s.Store.Get(id.GetName(), 0, 1)
+	return errors.Is(err, store.ErrNotFound)
+}
+
+// explainError tells the pruning of the restore point with id from damage.
+func (s *Source) explainError(id archive.PointID, err error) error {
+	if archive.IsDamage(err) && s.isPruned(id) {
+		return fmt.Errorf("the restore point %s has expired meanwhile; select a later one, or raise --keep of the backup: %w", FormatPointTime(id), err)
+	}
+	return err
+}
+
+// FormatPointTime returns the time of a restore point, in UTC.
+func FormatPointTime(id archive.PointID) string { return id.GetTime().Format(TimeLayout) }
+
+// ListBucketNames returns, in ascending order, the buckets that point includes, and the other ones of its map.
+func ListBucketNames(point *archive.Point) (included, omitted []string) {
+	included, omitted = []string{}, []string{}
+	for _, bucket := range point.Map.Buckets {
+		if point.IncludesBucket(bucket.ID) {
+			included = append(included, bucket.Name)
+		} else {
+			omitted = append(omitted, bucket.Name)
+		}
+	}
+	slices.Sort(included)
+	slices.Sort(omitted)
+	return included, omitted
+}
+
+// FindArchivedBucket returns the bucket of point with name, or an error if point does not include its objects.
+func FindArchivedBucket(point *archive.Point, name string) (*clustermap.Bucket, error) {
+	switch bucket := point.Map.FindBucketByName(name); {
+	case bucket == nil:
+		return nil, fmt.Errorf("bucket %q did not exist at %s; see 'tenure backup list'", name, FormatPointTime(point.GetID()))
+	case !point.IncludesBucket(bucket.ID):
+		return nil, fmt.Errorf("the backup did not include bucket %q at %s; see 'tenure backup list'", name, FormatPointTime(point.GetID()))
+	default:
+		return bucket, nil
+	}
+}
