@@ -134,8 +134,8 @@ def print_shares(roles: dict[str, list[Host]], network_process: str) -> None:
     shares = {
         "Tenure, user mode": "process/tenure/.*/user",
         "Tenure, kernel mode": "process/tenure/.*/kernel",
-        "Network process": f"process/{network_process}/.*",
-        "Other processes": f"process/(?!tenure/|{network_process}/).*",
+        "Network processes": f"process/({network_process})/.*",
+        "Other processes": f"process/(?!(tenure|{network_process})/).*",
         "Taken by the hypervisor": "cpu/steal",
         "Idle, waiting for a disk": "cpu/iowait",
         "Idle otherwise": "cpu/idle",
@@ -152,12 +152,12 @@ def list_host_figures(network_process: str) -> dict[str, Callable[[Host], float]
         "Busy cores, %": lambda host: 100 - host.get_cpu_percent("cpu/(idle|iowait)"),
         "Taken by the hypervisor, %": lambda host: host.get_cpu_percent("cpu/steal"),
         "Tenure, % of one core": lambda host: 100 * host.sum_increases("process/tenure/.*") / host.seconds,
-        "Network process, % of one core": lambda host: 100 * host.sum_increases(f"process/{network_process}/.*") / host.seconds,
+        "Network processes, % of one core": lambda host: 100 * host.sum_increases(f"process/({network_process})/.*") / host.seconds,
         "Busiest thread, %": lambda host: 100 * host.get_highest_rate("thread/.*"),
         "Busiest disk, %": lambda host: 100 * host.get_highest_rate("disk/.*/busy"),
         "Its writes, MB/s": lambda host: host.get_highest_rate("disk/.*/written_bytes") / 1e6,
-        "Network, in and out, MB/s": lambda host: host.get_highest_rate("network/.*/bytes") / 1e6,
-        "Packets/s": lambda host: host.get_highest_rate("network/.*/packets"),
+        "Network, in and out, MB/s": lambda host: host.get_highest_rate("network/(?!lo/).*/bytes") / 1e6,
+        "Packets/s": lambda host: host.get_highest_rate("network/(?!lo/).*/packets"),
         "Median round trip, ms": lambda host: compute_percentile_ms(merge_buckets([host], "round_trip/(.*)"), 50),
         "Fixed computation, µs": lambda host: 1e6 * statistics.median(host.calibrations),
     }
@@ -205,7 +205,7 @@ def main() -> None:
     parser.add_argument("paths", nargs="+", type=Path, metavar="HOST.jsonl", help="the samples of each host")
     parser.add_argument("--start-time", type=float, default=0, help="Unix time")
     parser.add_argument("--end-time", type=float, default=math.inf, help="Unix time")
-    parser.add_argument("--network-process", default="", help="name of a process that carries the hosts' traffic, such as a VPN's")
+    parser.add_argument("--network-process", default="", help="regular expression for the names of the processes that carry traffic, such as a VPN's")
     arguments = parser.parse_args()
     roles: dict[str, list[Host]] = collections.defaultdict(list)
     for path in arguments.paths:
