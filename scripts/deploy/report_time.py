@@ -32,6 +32,8 @@ class Host:
     seconds: float = 0
     increases: dict[str, float] = dataclasses.field(default_factory=lambda: collections.defaultdict(float))
     calibrations: list[float] = dataclasses.field(default_factory=list)
+    # The time of the last sample in which each value changed.
+    change_times: dict[str, float] = dataclasses.field(default_factory=dict)
 
     def select_increases(self, pattern: str) -> list[tuple[re.Match[str], float]]:
         expression = re.compile(pattern)
@@ -68,6 +70,7 @@ def read_host(path: Path, start_time: float, end_time: float) -> Host:
                     # A counter that has fallen belongs to a restarted process. The kernel's iowait may fall too.
                     increase = value - values.get(name, 0)
                     host.increases[name] += value if increase < 0 and name.startswith("node/") else increase
+                    host.change_times[name] = sample["time"]
             values |= sample["values"]
             previous_time = sample["time"]
     roles = {match[1] for name in values if (match := re.search(r'tenure_node_info.*role="(\w+)"', name))}
@@ -200,12 +203,23 @@ def print_stages(roles: dict[str, list[Host]]) -> None:
     print_table(["Call", "Per second", "At the caller, p50 / p99, ms", "In its handlers, for all callers"], rows)
 
 
+def print_completion(roles: dict[str, list[Host]], counter: str, start_time: float) -> None:
+    rows = []
+    for role, hosts in roles.items():
+        pattern = f"node/.*/{counter}"
+        if active := [host for host in hosts if host.sum_increases(pattern) > 0]:
+            end_times = (max(host.change_times[match[0]] for match, _ in host.select_increases(pattern)) - start_time for host in active)
+            rows.append([f"{len(active)} {role}", format_spread(host.sum_increases(pattern) for host in active), format_spread(end_times)])
+    print_table([f"{counter}, 50% / 90% / last host", "Increase", "Finished after, s"], rows)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("paths", nargs="+", type=Path, metavar="HOST.jsonl", help="the samples of each host")
     parser.add_argument("--start-time", type=float, default=0, help="Unix time")
     parser.add_argument("--end-time", type=float, default=math.inf, help="Unix time")
-    parser.add_argument("--network-process", default="", help="regular expression for the names of the processes that carry traffic, such as a VPN's")
+    parser.add_argument("--network-process", default="", help="regular expression for the processes that carry traffic, such as a VPN's")
+    parser.add_argument("--counter", help="a metric that counts the period's work, to report when each host had finished")
     arguments = parser.parse_args()
     roles: dict[str, list[Host]] = collections.defaultdict(list)
     for path in arguments.paths:
@@ -217,6 +231,8 @@ def main() -> None:
     print_shares(roles, arguments.network_process)
     print_hosts(roles, arguments.network_process)
     print_stages(roles)
+    if arguments.counter:
+        print_completion(roles, arguments.counter, arguments.start_time)
 
 
 if __name__ == "__main__":

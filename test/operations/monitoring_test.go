@@ -33,6 +33,7 @@ func TestMonitoring(t *testing.T) {
 	t.Run("metrics", func(t *testing.T) { checkMetrics(t, cluster) })
 	t.Run("authentication", func(t *testing.T) { checkAuthentication(t, cluster) })
 	t.Run("status page", func(t *testing.T) { checkStatusPage(t, cluster, client) })
+	t.Run("report of time", func(t *testing.T) { checkTimeReport(t, cluster, client) })
 	t.Run("logs", func(t *testing.T) {
 		for _, process := range cluster.Processes {
 			log := process.ReadLogTail(1000)
