@@ -153,6 +153,15 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} and a peer disagree on the secret, the certificates or the cluster version."}
+      - alert: TenureBackupLate
+        expr: min(tenure_backup_age_seconds) > max(tenure_backup_max_age_seconds) or max(tenure_backup_failing) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The backup is late, or fails to write or prune its archive."}
+      - alert: TenureBackupGap
+        expr: time() - max(tenure_backup_gap_end_timestamp_seconds) < 3600
+        labels: {severity: warning}
+        annotations: {summary: "The backup has resumed after a time without restore points."}
       - alert: TenureUpgradeUnfinished
         expr: max(tenure_max_cluster_version) > max(tenure_cluster_version > 0)
         for: 7d

@@ -20,7 +20,7 @@ import (
 // writeRun stores a run with an entry for each of bodies. A nil body is a tombstone.
 func writeRun(t require.TestingT, target store.Store, round clustermap.Version, bodies map[string][]byte) []Run {
 	packs, blocks := NewFileWriter(target, FilePack, round, 100, rand.Uint64), NewFileWriter(target, FileRuns, round, 1000, rand.Uint64)
-	writer := NewRunWriter(blocks, 300)
+	writer := NewRunWriter(blocks, 300, nil)
 	for _, key := range slices.Sorted(maps.Keys(bodies)) {
 		entry := Entry{Key: []byte(key), Kind: KindDelete}
 		if body := bodies[key]; body != nil {

@@ -2,13 +2,16 @@ package archive
 
 import "tenure/internal/archive/store"
 
-// ListRunFiles returns the use of each file that run needs.
-func ListRunFiles(source store.Store, run *Run) ([]FileUse, error) {
-	var listed fileList
-	if err := decodeSpan(source, run.Files, &listed); err != nil {
-		return nil, err
+// ListRunFiles returns the uses of the files that run needs. A file of blocks may have several.
+func ListRunFiles(source store.Store, run *Run) (uses []FileUse, err error) {
+	for span := &run.Files; span != nil; {
+		var listed fileList
+		if err := decodeSpan(source, *span, &listed); err != nil {
+			return nil, err
+		}
+		uses, span = append(append(uses, listed.Files...), FileUse{File: span.File, End: span.GetEnd(), LiveBytes: span.Length}), listed.Next
 	}
-	return append(listed.Files, FileUse{File: run.Files.File, End: run.Files.GetEnd(), LiveBytes: run.Files.Length}), nil
+	return uses, nil
 }
 
 // ListFiles returns the least size of each file that point needs, apart from the header and its own.

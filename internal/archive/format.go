@@ -36,7 +36,7 @@ type Point struct {
 	Time int64
 	// IsConsistent is set if every shard is at the cut, and has its bodies.
 	IsConsistent bool
-	// FollowsGap is set if the previous restore point is more than two intervals older.
+	// FollowsGap is set if the previous restore point is older by more than BackupSettings.GetMaxAge.
 	FollowsGap bool
 	// Map is the map of the cut, without servers, volumes, the assignments of shards and the settings of the backup.
 	Map clustermap.Map
@@ -59,6 +59,8 @@ type Shard struct {
 	// Epoch and FlushSequence identify the shard's latest flush before that cut.
 	Epoch         clustermap.Version
 	FlushSequence uint32
+	// MergedAt is the time of the last round that has replaced all runs.
+	MergedAt clustermap.ClusterTime
 }
 
 // Run is a B-tree of entries.
@@ -124,11 +126,15 @@ type FileUse struct {
 	File FileID
 	// End is the least size that File must have, and LiveBytes the total Length of the spans.
 	End, LiveBytes int64
+	// WrittenBytes is the highest LiveBytes that File has had in this run, or in one that it replaces.
+	WrittenBytes int64
 }
 
-// fileList has an element for each file that a run's blocks or bodies are in. It is sorted by name.
+// fileList is a part of the list of the files that a run's blocks or bodies are in.
 type fileList struct {
 	Files []FileUse
+	// Next holds the next part, unless it is nil.
+	Next *Span
 }
 
 // block is a node of a run. Above Level 0, each entry has the first key of a block of the next lower level, and its span as Body.

@@ -322,8 +322,8 @@ func (z FileKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileUse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -331,6 +331,7 @@ func (z *FileUse) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.End)
 	o = msgp.AppendInt64(o, z.LiveBytes)
+	o = msgp.AppendInt64(o, z.WrittenBytes)
 	return
 }
 
@@ -367,6 +368,14 @@ func (z *FileUse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WrittenBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WrittenBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -381,7 +390,7 @@ func (z *FileUse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FileUse) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.File.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -862,9 +871,9 @@ func (z *Run) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Shard) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Runs"
-	o = append(o, 0x84, 0xa4, 0x52, 0x75, 0x6e, 0x73)
+	o = append(o, 0x85, 0xa4, 0x52, 0x75, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
 	for za0001 := range z.Runs {
 		o, err = z.Runs[za0001].MarshalMsg(o)
@@ -882,6 +891,9 @@ func (z *Shard) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "FlushSequence"
 	o = append(o, 0xad, 0x46, 0x6c, 0x75, 0x73, 0x68, 0x53, 0x65, 0x71, 0x75, 0x65, 0x6e, 0x63, 0x65)
 	o = msgp.AppendUint32(o, z.FlushSequence)
+	// string "MergedAt"
+	o = append(o, 0xa8, 0x4d, 0x65, 0x72, 0x67, 0x65, 0x64, 0x41, 0x74)
+	o = msgp.AppendInt64(o, int64(z.MergedAt))
 	return
 }
 
@@ -952,6 +964,16 @@ func (z *Shard) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "FlushSequence")
 				return
 			}
+		case "MergedAt":
+			{
+				var zb0005 int64
+				zb0005, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MergedAt")
+					return
+				}
+				z.MergedAt = clustermap.ClusterTime(zb0005)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -970,7 +992,7 @@ func (z *Shard) Msgsize() (s int) {
 	for za0001 := range z.Runs {
 		s += z.Runs[za0001].Msgsize()
 	}
-	s += 11 + msgp.Uint64Size + 6 + msgp.Uint64Size + 14 + msgp.Uint32Size
+	s += 11 + msgp.Uint64Size + 6 + msgp.Uint64Size + 14 + msgp.Uint32Size + 9 + msgp.Int64Size
 	return
 }
 
@@ -1131,20 +1153,31 @@ func (z *block) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *fileList) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Files"
-	o = append(o, 0x81, 0xa5, 0x46, 0x69, 0x6c, 0x65, 0x73)
+	o = append(o, 0x82, 0xa5, 0x46, 0x69, 0x6c, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
 	for za0001 := range z.Files {
+		o, err = z.Files[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Files", za0001)
+			return
+		}
+	}
+	// string "Next"
+	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+	if z.Next == nil {
+		o = msgp.AppendNil(o)
+	} else {
 		// array header, size 3
 		o = append(o, 0x93)
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint8(o, uint8(z.Files[za0001].File.Kind))
-		o = msgp.AppendUint64(o, uint64(z.Files[za0001].File.Round))
-		o = msgp.AppendUint64(o, z.Files[za0001].File.Nonce)
-		o = msgp.AppendInt64(o, z.Files[za0001].End)
-		o = msgp.AppendInt64(o, z.Files[za0001].LiveBytes)
+		o, err = z.Next.File.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Next", "File")
+			return
+		}
+		o = msgp.AppendInt64(o, z.Next.Offset)
+		o = msgp.AppendInt64(o, z.Next.Length)
 	}
 	return
 }
@@ -1184,74 +1217,49 @@ func (z *fileList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Files = make([]FileUse, zb0002)
 			}
 			for za0001 := range z.Files {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Files[za0001].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Files", za0001)
 					return
 				}
+			}
+		case "Next":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Next = nil
+			} else {
+				if z.Next == nil {
+					z.Next = new(Span)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Next")
+					return
+				}
 				for zb0003 > 0 {
-					var zb0004 uint32
-					zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					bts, err = z.Next.File.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Files", za0001, "File")
-						return
-					}
-					for zb0004 > 0 {
-						{
-							var zb0005 uint8
-							zb0005, bts, err = msgp.ReadUint8Bytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Files", za0001, "File", "Kind")
-								return
-							}
-							z.Files[za0001].File.Kind = FileKind(zb0005)
-						}
-						if zb0004--; zb0004 == 0 {
-							break
-						}
-						{
-							var zb0006 uint64
-							zb0006, bts, err = msgp.ReadUint64Bytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Files", za0001, "File", "Round")
-								return
-							}
-							z.Files[za0001].File.Round = clustermap.Version(zb0006)
-						}
-						if zb0004--; zb0004 == 0 {
-							break
-						}
-						z.Files[za0001].File.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Files", za0001, "File", "Nonce")
-							return
-						}
-						if zb0004--; zb0004 == 0 {
-							break
-						}
-						for ; zb0004 > 0; zb0004-- {
-							bts, err = msgp.Skip(bts)
-							if err != nil {
-								err = msgp.WrapError(err)
-								return
-							}
-						}
-					}
-					if zb0003--; zb0003 == 0 {
-						break
-					}
-					z.Files[za0001].End, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Files", za0001, "End")
+						err = msgp.WrapError(err, "Next", "File")
 						return
 					}
 					if zb0003--; zb0003 == 0 {
 						break
 					}
-					z.Files[za0001].LiveBytes, bts, err = msgp.ReadInt64Bytes(bts)
+					z.Next.Offset, bts, err = msgp.ReadInt64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Files", za0001, "LiveBytes")
+						err = msgp.WrapError(err, "Next", "Offset")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					z.Next.Length, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Next", "Length")
 						return
 					}
 					if zb0003--; zb0003 == 0 {
@@ -1280,6 +1288,15 @@ func (z *fileList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *fileList) Msgsize() (s int) {
-	s = 1 + 6 + msgp.ArrayHeaderSize + (len(z.Files) * (20 + 18 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size))
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Files {
+		s += z.Files[za0001].Msgsize()
+	}
+	s += 5
+	if z.Next == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Next.File.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	}
 	return
 }

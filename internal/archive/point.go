@@ -13,14 +13,13 @@ import (
 	"tenure/internal/archive/store"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/envelope"
 )
 
 const (
 	rangeObject       = 'o'
 	bucketPrefixBytes = 5
-	// maxClusterVersion is the highest cluster version whose restore points this release reads.
-	maxClusterVersion = 11
 )
 
 // Errors of the functions that read an archive, besides those of package store. Each is wrapped with the name of the file.
@@ -58,7 +57,7 @@ func readRecord(source store.Store, name string, record msgp.Unmarshaler) (clust
 	if err == nil {
 		clusterVersion, payload, err = msgp.ReadUint32Bytes(payload)
 	}
-	if errors.Is(err, envelope.ErrUnsupportedVersion) || clusterVersion > maxClusterVersion {
+	if errors.Is(err, envelope.ErrUnsupportedVersion) || clusterVersion > uint32(clusterversion.GetSupported().Max) {
 		return 0, fmt.Errorf("read %s of format=%d cluster_version=%d: %w", name, content[0], clusterVersion, ErrLaterRelease)
 	}
 	if err == nil {

@@ -12,14 +12,17 @@ import (
 // DefaultBlockBytes is the size from which a block is complete. A block costs one request to read.
 const DefaultBlockBytes = 64 << 10
 
+// fileUseBytes is about the encoded size of a FileUse.
+const fileUseBytes = 32
+
 // RunWriter builds a run from entries in ascending order. It holds one block for each level, and a FileUse for each file.
 type RunWriter struct {
-	output     *FileWriter
-	blockBytes int
-	levels     []openBlock
-	run        Run
-	files      map[FileID]FileUse
-	encoded    []byte
+	output               *FileWriter
+	blockBytes           int
+	levels               []openBlock
+	run                  Run
+	files, replacedFiles map[FileID]FileUse
+	encoded              []byte
 }
 
 type openBlock struct {
@@ -27,9 +30,9 @@ type openBlock struct {
 	byteCount int
 }
 
-// NewRunWriter returns a writer whose blocks go to output, which has kind FileRuns.
-func NewRunWriter(output *FileWriter, blockBytes int) *RunWriter {
-	return &RunWriter{output: output, blockBytes: blockBytes, files: map[FileID]FileUse{}}
+// NewRunWriter returns a writer whose blocks go to output, which has kind FileRuns. replacedFiles has the uses of the runs that this one replaces, or is nil.
+func NewRunWriter(output *FileWriter, blockBytes int, replacedFiles map[FileID]FileUse) *RunWriter {
+	return &RunWriter{output: output, blockBytes: blockBytes, files: map[FileID]FileUse{}, replacedFiles: replacedFiles}
 }
 
 // AddEntry keeps the slices of entry.
@@ -109,8 +112,15 @@ func (w *RunWriter) Finish() (runs []Run, err error) {
 	}
 	w.recordUse(w.run.Root)
 	uses := slices.SortedFunc(maps.Values(w.files), func(left, right FileUse) int { return compareFiles(left.File, right.File) })
-	if w.run.Files, err = w.writeSpan(&fileList{uses}); err != nil {
-		return nil, err
+	for index := range uses {
+		uses[index].WrittenBytes = max(uses[index].LiveBytes, w.replacedFiles[uses[index].File].WrittenBytes)
+	}
+	var next *Span
+	for part := range slices.Chunk(uses, max(1, w.blockBytes/fileUseBytes)) {
+		if w.run.Files, err = w.writeSpan(&fileList{part, next}); err != nil {
+			return nil, err
+		}
+		next = new(w.run.Files)
 	}
 	return []Run{w.run}, nil
 }

@@ -10,7 +10,8 @@ import (
 )
 
 func newBackupCommand() *cobra.Command {
-	return newCommandGroup("backup", "Back up the cluster", newBackupListCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(), newMarkCommand())
+	return newCommandGroup("backup", "Back up the cluster", newBackupStartCommand(), newBackupStopCommand(), newBackupCreateCommand(),
+		newBackupListCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(), newMarkCommand())
 }
 
 func newMarkCommand() *cobra.Command {

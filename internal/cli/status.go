@@ -165,6 +165,9 @@ func printRecovery(c adminContext, status *admin.Status) {
 		c.printf("Volumes\t%s\n", status.Volumes.FormatSummary())
 		c.printf("Controller\t%s, map version %d, lease %d ms\n", status.Controller, status.MapVersion, status.LeaseMilliseconds)
 	}
+	if status.Backup != nil {
+		c.printf("Backup\t%s\n", status.Backup.FormatSummary())
+	}
 	c.printf("Cluster\t%s, %s backend\n", status.ClusterID, status.Backend)
 }
 

@@ -119,6 +119,7 @@ func (m *metadataService) collectMetrics(sample *telemetry.Sample) {
 		"Longest wait of a condemned volume, or for the overdue counts of a shard, under all controllers. Only the planner reports it.",
 		collection.RemovalLag.Seconds())
 	collectBucketMetrics(sample, m.Collector.GetUsage())
+	m.collectBackupMetrics(sample)
 	if current := m.Watcher.GetMap(); current != nil {
 		collectMapMetrics(sample, current)
 	}

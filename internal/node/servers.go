@@ -25,6 +25,7 @@ func (p *process) startMetadata(ctx context.Context) service {
 	// The first loop has the commits as well as its share of the requests.
 	p.Environment.GetBusyTime = p.loops.GetLoopAt(0).GetBusyTime
 	p.MayCreateMap = p.isCreatedEmpty
+	p.ArchiveAccess = newArchiveAccess(p.settings)
 	started := role.StartMetadata(ctx, p.Environment, p.Options)
 	go p.checkFirstMap(ctx, started.Watcher)
 	return &metadataService{p, started}

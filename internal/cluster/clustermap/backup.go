@@ -54,8 +54,8 @@ type BackupProgress struct {
 	GapStart, GapEnd int64
 	// LostCount is the number of bodies that were lost before they could be shipped (R2).
 	LostCount int64
-	// Failure is why the last round or pruning failed, or empty.
-	Failure string
+	// Failure is why the rounds since the latest request fail, and PruneFailure why the last pruning did. Both are normally empty.
+	Failure, PruneFailure string
 }
 
 // IsBackupRunning reports whether the cluster keeps an archive. m may be nil.
@@ -92,15 +92,17 @@ func (d *Draft) StopBackup() {
 
 // RequestRestorePoint makes a running backup take a cut after this map.
 func (d *Draft) RequestRestorePoint() {
-	d.editRunningBackup(func(next *Backup) { next.RequestedAt = d.Version })
+	d.editRunningBackup(func(next *Backup) { next.RequestedAt, next.Progress.Failure = d.Version, "" })
 }
 
-// UpdateBackupProgress replaces the progress of base, and returns true, unless the backup has stopped or another update has come first (R49).
+// UpdateBackupProgress replaces the progress of base, and returns true, unless the backup has stopped or another head or point has come first (R49).
 func (d *Draft) UpdateBackupProgress(base *Backup, progress BackupProgress) bool {
 	if !d.IsBackupRunning() || d.Backup.ChosenAt != base.ChosenAt {
 		return false
 	}
-	if d.Backup.Progress == base.Progress && progress != base.Progress {
+	listed := d.Backup.Progress
+	hasSameHead := listed.HeadRound == base.Progress.HeadRound && listed.HeadNonce == base.Progress.HeadNonce
+	if hasSameHead && listed.PointRound == base.Progress.PointRound && listed != progress {
 		d.editRunningBackup(func(next *Backup) { next.Progress = progress })
 	}
 	return d.Backup.Progress == progress

@@ -127,9 +127,9 @@ func (z *Backup) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BackupProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 10
 	// string "HeadRound"
-	o = append(o, 0x89, 0xa9, 0x48, 0x65, 0x61, 0x64, 0x52, 0x6f, 0x75, 0x6e, 0x64)
+	o = append(o, 0x8a, 0xa9, 0x48, 0x65, 0x61, 0x64, 0x52, 0x6f, 0x75, 0x6e, 0x64)
 	o = msgp.AppendUint64(o, uint64(z.HeadRound))
 	// string "HeadNonce"
 	o = append(o, 0xa9, 0x48, 0x65, 0x61, 0x64, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
@@ -155,6 +155,9 @@ func (z *BackupProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Failure"
 	o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
 	o = msgp.AppendString(o, z.Failure)
+	// string "PruneFailure"
+	o = append(o, 0xac, 0x50, 0x72, 0x75, 0x6e, 0x65, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
+	o = msgp.AppendString(o, z.PruneFailure)
 	return
 }
 
@@ -238,6 +241,12 @@ func (z *BackupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Failure")
 				return
 			}
+		case "PruneFailure":
+			z.PruneFailure, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PruneFailure")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -252,7 +261,7 @@ func (z *BackupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BackupProgress) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 18 + msgp.IntSize + 11 + msgp.Uint64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Failure)
+	s = 1 + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 18 + msgp.IntSize + 11 + msgp.Uint64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 13 + msgp.StringPrefixSize + len(z.PruneFailure)
 	return
 }
 

@@ -134,6 +134,8 @@ type Dependencies struct {
 	Data, RefreshData DataStore
 	// Submit publishes the next map as transition leaves it, or fails if this server is not the planner. transition may run several times.
 	Submit func(transition func(*clustermap.Draft)) (*clustermap.Map, error)
+	// IsPinned, if set, reports whether a backup has yet to read a volume (R50).
+	IsPinned func(clustermap.VolumeID) bool
 	// Name is the metadata server's node name.
 	Name   string
 	Logger *slog.Logger

@@ -42,7 +42,7 @@ func (r *reporter) reportVolumes() {
 	}
 	for volume := range r.Watcher.GetMap().Volumes.IterateVolumes(clustermap.VolumeCondemned) {
 		// A row proves nothing by its count, so it keeps its volume even if that is 0 (R22).
-		if _, hasRow := searchUsage(volumes, volume.ID); !hasRow {
+		if _, hasRow := searchUsage(volumes, volume.ID); !hasRow && !r.isKeptForBackup(volume.ID) {
 			report.ClearedVolumes = append(report.ClearedVolumes, volume.ID)
 		}
 	}
@@ -58,6 +58,11 @@ func (r *reporter) reportVolumes() {
 	r.isUrgent.Store(reply.IsUrgent)
 	r.mixedVolumes.Store(&reply.MixedVolumes)
 	r.plannedAt = max(r.plannedAt, reply.PlannedAt)
+}
+
+// isKeptForBackup delays the confirmation of a pinned volume, unless space is short.
+func (r *reporter) isKeptForBackup(id clustermap.VolumeID) bool {
+	return r.IsPinned != nil && !r.isUrgent.Load() && r.IsPinned(id)
 }
 
 // countVolumes returns a report without volumes, and the sorted sums of the rows of its shards.

@@ -43,6 +43,7 @@ func (s *snapshot) buildStatus() *Status {
 	status.addProblems(s)
 	status.addZoneWarning()
 	status.addUpgrade(s.current)
+	status.addBackup(s.current)
 	status.addStopAdvice(s)
 	status.Healthy = len(status.Problems) == 0
 	return status

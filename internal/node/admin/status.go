@@ -38,6 +38,8 @@ type Status struct {
 	// Warnings lists what no recovery undoes, such as past events and limits that are near, so waiting for health must not depend on them.
 	Warnings []string `json:"warnings"`
 	Upgrade  Upgrade  `json:"upgrade"`
+	// Backup is nil if none was ever started.
+	Backup *BackupStatus `json:"backup,omitempty"`
 	// Controller is empty if no controller answered. Limits, Shards, Volumes, Copies and Buckets are then unknown, and empty.
 	Controller        string             `json:"controller"`
 	MapVersion        clustermap.Version `json:"map_version"`

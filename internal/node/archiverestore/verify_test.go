@@ -23,7 +23,7 @@ const testBucketID = 1
 
 func writeRun(t testing.TB, target store.Store, round clustermap.Version, entries []archive.Entry) []archive.Run {
 	blocks := archive.NewFileWriter(target, archive.FileRuns, round, 1000, rand.Uint64)
-	writer := archive.NewRunWriter(blocks, 400)
+	writer := archive.NewRunWriter(blocks, 400, nil)
 	for index := range entries {
 		require.NoError(t, writer.AddEntry(&entries[index]))
 	}

@@ -22,6 +22,7 @@ import (
 	"tenure/internal/gateway"
 	"tenure/internal/gateway/api"
 	"tenure/internal/metadata"
+	"tenure/internal/metadata/archiver"
 	"tenure/internal/metadata/breaker"
 	"tenure/internal/metadata/collector"
 	"tenure/internal/platform/rpc"
@@ -54,7 +55,9 @@ type Environment struct {
 	// BackendHints, GetBusyTime and MayCreateMap are used by a metadata server. See controller.Dependencies for the last two.
 	BackendHints backend.Hints
 	GetBusyTime  func() time.Duration
-	MayCreateMap func() bool
+	// ArchiveAccess is needed by a metadata server once a backup is started.
+	ArchiveAccess archiver.Access
+	MayCreateMap  func() bool
 }
 
 // Options holds the tunables of every component.
@@ -69,6 +72,7 @@ type Options struct {
 	API              api.Options
 	Collector        collector.Options
 	LogWitness       logwitness.Options
+	Archiver         archiver.Options
 }
 
 // GetDefaultOptions returns the production options.
@@ -84,6 +88,7 @@ func GetDefaultOptions() Options {
 		API:              api.GetDefaultOptions(),
 		Collector:        collector.GetDefaultOptions(),
 		LogWitness:       logwitness.GetDefaultOptions(),
+		Archiver:         archiver.GetDefaultOptions(),
 	}
 }
 
@@ -142,9 +147,10 @@ type Metadata struct {
 	Server     *metadata.Server
 	Controller *controller.Controller
 	Collector  *collector.Collector
+	Archiver   *archiver.Archiver
 }
 
-// StartMetadata starts an owner, a controller candidate and a collector, which run until ctx is canceled.
+// StartMetadata starts an owner, a controller candidate, a collector and an archiver, which run until ctx is canceled.
 func StartMetadata(ctx context.Context, environment Environment, options Options) *Metadata {
 	store := breaker.New(environment.Endpoint, environment.Backend, environment.Logger)
 	environment.Backend = store
@@ -172,6 +178,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 		}, options.LogWitness)
 	}
 	patchData := extent.NewClient(ctx, environment.Endpoint, started.Watcher, getPatchExtentOptions(options.Extent), environment.Logger)
+	options.Metadata.Index.IsBackupRunning = func() bool { return environment.ArchiveAccess.IsBackupRunning(started.Watcher.GetMap()) }
 	started.Server = metadata.Start(ctx, metadata.Dependencies{
 		Endpoint: environment.Endpoint, Backend: environment.Backend, BackendHints: environment.BackendHints, Watcher: started.Watcher, Logger: environment.Logger,
 		Data: patchData,
@@ -191,9 +198,13 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	collector.StartUploadReports(ctx, environment.Endpoint, started.Watcher, func() []clustermap.VolumeID {
 		return slices.Concat(patchData.GetStreamingVolumes(), refreshData.GetStreamingVolumes(), relocationData.GetStreamingVolumes())
 	}, options.Collector, environment.Logger)
+	started.Archiver = archiver.Start(ctx, archiver.Dependencies{
+		Access: environment.ArchiveAccess, Endpoint: environment.Endpoint, Watcher: started.Watcher, Owner: started.Server, Data: refreshData,
+		SubmitProgress: started.Controller.SubmitBackupProgress, Name: environment.Node.Name, Logger: environment.Logger,
+	}, options.Archiver)
 	started.Collector = collector.Start(ctx, collector.Dependencies{
 		Endpoint: environment.Endpoint, Watcher: started.Watcher, Owner: started.Server, Backend: environment.Backend, Submit: started.Controller.SubmitPlanned,
-		Data: relocationData, RefreshData: refreshData,
+		Data: relocationData, RefreshData: refreshData, IsPinned: started.Archiver.IsPinned,
 		Name: environment.Node.Name, Logger: environment.Logger,
 	}, options.Collector)
 	return started

@@ -1,0 +1,214 @@
+package archiver
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tenure/internal/archive"
+	"tenure/internal/object"
+	"tenure/internal/platform/sched"
+	"tenure/internal/storage/extent"
+)
+
+const (
+	maxBatchEntryCount = 4096
+	// singleReadConcurrency limits the pieces of a batch that are read by themselves at a time.
+	singleReadConcurrency = 4
+)
+
+// bodyCopier collects the entries of one run in batches, and copies their bodies from the cluster to packs before it adds them.
+type bodyCopier struct {
+	*shipment
+	run *archive.RunWriter
+	// lacksBodies is as in shippedShard.
+	lacksBodies bool
+
+	pending []pendingEntry
+	// reads has the pieces of pending, with pendingBytes in all. Their destinations are in buffer.
+	reads        []extent.PieceRead
+	pendingBytes int
+	buffer       []byte
+}
+
+type pendingEntry struct {
+	archive.Entry
+	// pieceCount is 0 if the entry needs no copy.
+	pieceCount, size int
+	// readBodies sets reads and err.
+	reads []extent.PieceRead
+	err   error
+}
+
+// addEntry copies pieces, unless that is empty, as the body of entry. If the entry has a body already, it keeps that one if the copy fails.
+func (c *bodyCopier) addEntry(entry archive.Entry, pieces []object.Piece) error {
+	var size int64
+	for _, piece := range pieces {
+		size += piece.Length
+	}
+	c.bodyBytes.Add(size)
+	if size > archive.MaxBodySpanBytes {
+		spans, readErr, err := c.copyLargeBody(pieces, size)
+		if err = cmp.Or(err, c.setBody(&entry, spans, readErr)); err != nil {
+			return err
+		}
+		pieces, size = nil, 0
+	}
+	for _, piece := range pieces {
+		c.reads = append(c.reads, extent.PieceRead{Piece: piece})
+	}
+	c.pending, c.pendingBytes = append(c.pending, pendingEntry{Entry: entry, pieceCount: len(pieces), size: int(size)}), c.pendingBytes+int(size)
+	if c.pendingBytes < c.options.BatchBytes && len(c.pending) < maxBatchEntryCount {
+		return nil
+	}
+	return c.flushBatch()
+}
+
+// setBody gives entry the result of its copy. It returns readErr unless the shard can do without the copy.
+func (c *bodyCopier) setBody(entry *archive.Entry, spans []archive.Span, readErr error) error {
+	switch {
+	case readErr == nil:
+		entry.Body = spans
+	case entry.Body != nil:
+	case errors.Is(readErr, extent.ErrGone):
+		entry.IsLost, c.lacksBodies = true, true
+	case errors.Is(readErr, object.ErrDataLost):
+		entry.IsLost = true
+		c.lostCount.Add(1)
+	default:
+		return fmt.Errorf("read the body of index key %q in bucket ID=%d: %w", entry.Key, entry.Bucket, readErr)
+	}
+	return nil
+}
+
+func (c *bodyCopier) copyLargeBody(pieces []object.Piece, size int64) (spans []archive.Span, readErr, err error) {
+	body, readErr := c.Data.Open(pieces, 0, size)
+	if readErr != nil {
+		return nil, readErr, nil
+	}
+	defer body.Close()
+	for ; size > 0; size -= int64(len(c.buffer)) {
+		c.resizeBuffer(int(min(size, archive.MaxBodySpanBytes)))
+		if _, readErr := io.ReadFull(body, c.buffer); readErr != nil {
+			return nil, readErr, nil
+		}
+		added, err := c.packs.AppendSpans(c.buffer)
+		if err = cmp.Or(err, c.round.ctx.Err()); err != nil {
+			return nil, nil, err
+		}
+		spans = append(spans, added...)
+	}
+	return spans, nil, nil
+}
+
+func (c *bodyCopier) resizeBuffer(size int) { c.buffer = slices.Grow(c.buffer[:0], size)[:size] }
+
+// readBodies fills c.buffer with the bodies of c.pending, in order, and sets the error of each that it cannot read.
+func (c *bodyCopier) readBodies() {
+	c.resizeBuffer(c.pendingBytes)
+	remaining := c.buffer
+	for position := range c.reads {
+		length := c.reads[position].Piece.Length
+		c.reads[position].Destination, remaining = remaining[:length], remaining[length:]
+	}
+	c.Data.ReadPieces(c.reads)
+	var incomplete []*pendingEntry
+	reads := c.reads
+	for position := range c.pending {
+		entry := &c.pending[position]
+		entry.reads, reads = reads[:entry.pieceCount], reads[entry.pieceCount:]
+		if slices.ContainsFunc(entry.reads, func(read extent.PieceRead) bool { return !read.IsRead }) {
+			incomplete = append(incomplete, entry)
+		}
+	}
+	// Each further body on unreachable servers would cost another timeout.
+	var unavailableErr atomic.Pointer[error]
+	_ = sched.RunParallel(c.Endpoint.Runtime, len(incomplete), singleReadConcurrency, func(position int) error {
+		entry := incomplete[position]
+		if earlier := unavailableErr.Load(); earlier != nil {
+			entry.err = *earlier
+		} else if entry.err = c.readRemainingPieces(entry.reads); errors.Is(entry.err, object.ErrUnavailable) {
+			unavailableErr.Store(&entry.err)
+		}
+		return nil
+	})
+}
+
+func (c *bodyCopier) readRemainingPieces(reads []extent.PieceRead) error {
+	for _, read := range reads {
+		if read.IsRead {
+			continue
+		}
+		body, err := c.Data.Open([]object.Piece{read.Piece}, 0, read.Piece.Length)
+		if err != nil {
+			return err
+		}
+		_, err = io.ReadFull(body, read.Destination)
+		if err = cmp.Or(err, body.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *bodyCopier) flushBatch() error {
+	if err := c.round.ctx.Err(); err != nil {
+		return err
+	}
+	c.readBodies()
+	var bodies [][]byte
+	remaining := c.buffer
+	for position := range c.pending {
+		entry := &c.pending[position]
+		if entry.err != nil {
+			if err := c.setBody(&entry.Entry, nil, entry.err); err != nil {
+				return err
+			}
+		} else if entry.pieceCount > 0 {
+			bodies = append(bodies, remaining[:entry.size])
+		}
+		remaining = remaining[entry.size:]
+	}
+	spans, err := c.packs.AppendSpans(bodies...)
+	for position := 0; position < len(c.pending) && err == nil; position++ {
+		entry := &c.pending[position]
+		if entry.pieceCount > 0 && entry.err == nil {
+			entry.Body, spans = spans[:1:1], spans[1:]
+		}
+		err = c.run.AddEntry(&entry.Entry)
+	}
+	c.pending, c.reads, c.pendingBytes = c.pending[:0], c.reads[:0], 0
+	return err
+}
+
+func (c *bodyCopier) finishRun() ([]archive.Run, error) {
+	if err := c.flushBatch(); err != nil {
+		return nil, err
+	}
+	return c.run.Finish()
+}
+
+// bufferList passes the buffers of finished shards on to the next. It is safe for concurrent use.
+type bufferList struct {
+	mutex   sync.Mutex
+	buffers [][]byte
+}
+
+func (l *bufferList) takeBuffer() (buffer []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if last := len(l.buffers) - 1; last >= 0 {
+		buffer, l.buffers = l.buffers[last], l.buffers[:last]
+	}
+	return buffer
+}
+
+func (l *bufferList) returnBuffer(buffer []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.buffers = append(l.buffers, buffer)
+}

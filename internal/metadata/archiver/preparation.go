@@ -1,0 +1,94 @@
+package archiver
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"tenure/internal/archive"
+	"tenure/internal/archive/store"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+)
+
+// archiveCallTimeout limits a call in which a metadata server reads or writes a few small files.
+const archiveCallTimeout = 30 * time.Second
+
+// PrepareArchive checks that all members of current can write to one and the same store at the location in settings, and
+// makes that an archive of the cluster unless it is one. It returns the archive's ID.
+func PrepareArchive(endpoint rpc.Endpoint, current *clustermap.Map, settings clustermap.BackupSettings) (uint64, error) {
+	if len(current.Members) == 0 {
+		return 0, errors.New("no metadata server is running")
+	}
+	nonce, first := endpoint.Runtime.Random()|1, &current.Members[0]
+	callMember := func(member *clustermap.Member, step probeStep) (*probeReply, error) {
+		reply, err := probeArchive.Call(endpoint, member.GetPeer(), archiveCallTimeout, &probeRequest{Settings: settings, Step: step, Nonce: nonce})
+		if err != nil {
+			return nil, fmt.Errorf("metadata server %s on host %s cannot use %s: %w", member.Name, member.Host, settings.URL, err)
+		}
+		return reply, nil
+	}
+	if _, err := callMember(first, stepCreate); err != nil {
+		return 0, err
+	}
+	err := sched.RunParallel(endpoint.Runtime, len(current.Members), len(current.Members), func(index int) error {
+		_, err := callMember(&current.Members[index], stepVerify)
+		return err
+	})
+	if err != nil {
+		_, _ = callMember(first, stepAbort)
+		return 0, err
+	}
+	reply, err := callMember(first, stepClaim)
+	if err != nil {
+		return 0, err
+	}
+	return reply.ArchiveID, nil
+}
+
+func (e *environment) handleProbe(request *probeRequest) (*probeReply, error) {
+	target, err := e.openStore(&request.Settings, request.Step == stepCreate)
+	if err != nil {
+		return nil, err
+	}
+	name, content := fmt.Sprintf("probe-%016x", request.Nonce), []byte("tenure")
+	switch request.Step {
+	case stepCreate:
+		return &probeReply{}, target.Put(name, content)
+	case stepVerify:
+		if _, err := target.Get(name, 0, 0); err != nil {
+			return nil, fmt.Errorf("it does not find a file that another metadata server has stored there; "+
+				"a directory must be one file system that all their hosts mount at that path: %w", err)
+		}
+		return &probeReply{}, target.Put(name, content)
+	}
+	if err := target.Delete(name); err != nil || request.Step != stepClaim {
+		return &probeReply{}, err
+	}
+	id, err := e.claimArchive(target, request.Nonce)
+	return &probeReply{ArchiveID: id}, err
+}
+
+// claimArchive returns the ID of this cluster's archive in target. That is newID if target has had none.
+func (e *environment) claimArchive(target store.Store, newID uint64) (uint64, error) {
+	header, err := archive.ReadHeader(target)
+	switch {
+	case err == nil && (header.ClusterID != e.ClusterID || !bytes.Equal(header.SecretCheck, e.SecretCheck)):
+		return 0, fmt.Errorf("it is the archive of cluster.id %q, or of another cluster.secret; choose an empty directory or prefix", header.ClusterID)
+	case err == nil:
+		return header.ID, nil
+	case !errors.Is(err, store.ErrNotFound):
+		return 0, err
+	}
+	// Pruning would delete the restore points of whichever cluster has written them.
+	points, err := archive.ListPoints(target)
+	if err != nil {
+		return 0, err
+	}
+	if len(points) > 0 {
+		return 0, fmt.Errorf("it has %d restore points, and lacks the file %q; choose an empty directory or prefix", len(points), archive.HeaderName)
+	}
+	return newID, archive.WriteHeader(target, e.getClusterVersion(), &archive.Header{ID: newID, ClusterID: e.ClusterID, SecretCheck: e.SecretCheck})
+}

@@ -1,0 +1,126 @@
+package archiver
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/archive"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata"
+	"tenure/internal/metadata/index"
+	"tenure/internal/platform/sched"
+)
+
+const (
+	// shardConcurrency is the number of shards that an owner ships at a time. Each is a goroutine that competes with the event loops.
+	shardConcurrency = 4
+	// maxFailureCount ends a shipment, since a body that no server returns costs each shard a timeout.
+	maxFailureCount = 8
+	// unpacedBytes is the size of the bodies from which a shipment is spread over its PaceDuration.
+	unpacedBytes = 4 << 20
+)
+
+// shipment stores one owner's part of a cut. Its shards share files, so a small round has two for each owner.
+type shipment struct {
+	*participant
+	round         *ownerRound
+	request       *shipRequest
+	startTime     time.Duration
+	packs, blocks *archive.FileWriter
+	// buffers has the memory of a bodyCopier for each of shardConcurrency.
+	buffers                            bufferList
+	bodyBytes, lostCount, failureCount atomic.Int64
+}
+
+// shardTask is the work for one shard.
+type shardTask struct {
+	*metadata.CutShard
+	base archive.Shard
+	// changes is nil if the shard needs a scan.
+	changes *index.EntryCursor
+	result  *shippedShard
+}
+
+func newShipment(owner *participant, round *ownerRound, request *shipRequest) *shipment {
+	runtime, fileBytes := owner.Endpoint.Runtime, owner.options.FileBytes
+	return &shipment{
+		participant: owner, round: round, request: request, startTime: runtime.Now(),
+		packs:  archive.NewFileWriter(round.target, archive.FilePack, round.round, fileBytes, runtime.Random),
+		blocks: archive.NewFileWriter(round.target, archive.FileRuns, round.round, fileBytes, runtime.Random),
+	}
+}
+
+// planTasks puts the scans last, and of those first the shards that have waited longest.
+func (s *shipment) planTasks(shards []metadata.CutShard) []*shardTask {
+	var incremental, scans []*shardTask
+	for position := range shards {
+		task := &shardTask{CutShard: &shards[position], base: s.round.base[shards[position].ID]}
+		if task.base.MapVersion != 0 && task.base.MapVersion >= s.request.ScanBefore {
+			shipped := index.FlushPosition{Epoch: task.base.Epoch, Sequence: task.base.FlushSequence}
+			task.changes = task.Snapshot.NewChangeCursor(shipped)
+			task.TrimJournal(shipped)
+		}
+		if task.changes != nil {
+			incremental = append(incremental, task)
+		} else {
+			scans = append(scans, task)
+		}
+	}
+	slices.SortStableFunc(scans, func(left, right *shardTask) int { return cmp.Compare(left.base.MapVersion, right.base.MapVersion) })
+	return append(incremental, scans...)
+}
+
+func (s *shipment) shipShards(shards []metadata.CutShard) *shipReply {
+	tasks := s.planTasks(shards)
+	var hasScanned atomic.Bool
+	err := sched.RunParallel(s.Endpoint.Runtime, len(tasks), shardConcurrency, func(position int) error {
+		task := tasks[position]
+		if task.changes != nil && s.bodyBytes.Load() >= unpacedBytes {
+			s.waitForPace(s.round, s.startTime, float64(position)/float64(len(tasks)))
+		}
+		if task.changes == nil && hasScanned.Swap(true) && s.Endpoint.Runtime.Now()-s.startTime > s.options.ScanDuration || s.failureCount.Load() >= maxFailureCount {
+			return nil
+		}
+		if err := s.shipShard(task); err != nil {
+			s.failureCount.Add(1)
+			return fmt.Errorf("ship shard=%d: %w", task.ID, err)
+		}
+		return nil
+	})
+	reply := &shipReply{IsDone: true, LostCount: s.lostCount.Load()}
+	for _, output := range []*archive.FileWriter{s.packs, s.blocks} {
+		storedBytes, last, finishErr := output.Finish()
+		if s.shippedBytes.Add(storedBytes); finishErr != nil {
+			return &shipReply{IsDone: true, Failure: finishErr.Error()}
+		} else if storedBytes > 0 {
+			reply.AddedBytes, reply.LastFiles = reply.AddedBytes+storedBytes, append(reply.LastFiles, last)
+		}
+	}
+	for _, task := range tasks {
+		if task.result != nil {
+			reply.Shards = append(reply.Shards, *task.result)
+		}
+	}
+	if err != nil {
+		reply.Failure = err.Error()
+	}
+	return reply
+}
+
+// shipShard sets task.result. It replaces the shard's runs if it finds one of them damaged.
+func (s *shipment) shipShard(task *shardTask) (err error) {
+	if task.result, err = s.writeShard(task.CutShard, task.base, task.changes); archive.IsDamage(err) && len(task.base.Runs) > 0 {
+		s.Logger.Warn("the archive is damaged; copying the shard again", "shard", task.ID, "error", err)
+		task.result, err = s.writeShard(task.CutShard, archive.Shard{}, nil)
+	}
+	task.changes = nil
+	return err
+}
+
+func (s *shipment) includesBucket(id clustermap.BucketID) bool {
+	_, isListed := slices.BinarySearch(s.request.Buckets, id)
+	return isListed || id == clustermap.NoBucket
+}

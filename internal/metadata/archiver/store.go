@@ -1,0 +1,107 @@
+package archiver
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"time"
+
+	"tenure/internal/archive"
+	"tenure/internal/archive/store"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/sched"
+)
+
+const (
+	// maxStoreCallCount bounds the threads and the buffers of the calls that hang with their file system.
+	maxStoreCallCount = 32
+	storeAttemptCount = 3
+)
+
+var (
+	storeBackoff    = sched.Backoff{MinDelay: 50 * time.Millisecond, MaxDelay: time.Second}
+	errStoreTimeout = errors.New("the archive does not answer")
+)
+
+// boundedStore gives each call of a store a timeout, and repeats one that has failed sooner.
+type boundedStore struct {
+	store    store.Store
+	settings clustermap.BackupSettings
+	runtime  sched.Runtime
+	timeout  time.Duration
+	slots    *sched.Semaphore
+}
+
+func (e *environment) openStore(settings *clustermap.BackupSettings, creates bool) (*boundedStore, error) {
+	opened, err := e.OpenStore(settings, creates)
+	runtime := e.Endpoint.Runtime
+	return &boundedStore{opened, *settings, runtime, e.options.StoreTimeout, sched.NewSemaphore(runtime, maxStoreCallCount)}, err
+}
+
+// openArchive returns the store of a running backup, once its header has shown that it is the archive which the operator has chosen.
+func (e *environment) openArchive(settings *clustermap.BackupSettings) (store.Store, error) {
+	opened := e.openedStore.Load()
+	if opened == nil || !reflect.DeepEqual(&opened.settings, settings) {
+		var err error
+		if opened, err = e.openStore(settings, false); err != nil {
+			return nil, err
+		}
+		e.openedStore.Store(opened)
+	}
+	header, err := archive.ReadHeader(opened)
+	switch {
+	case errors.Is(err, store.ErrNotFound):
+		return nil, fmt.Errorf("%s has no archive; mount it, or stop and start the backup: %w", settings.URL, err)
+	case err != nil:
+		return nil, err
+	case header.ID != settings.ArchiveID:
+		return nil, fmt.Errorf("%s has archive ID=%016x, expected %016x; mount that one, or stop and start the backup", settings.URL, header.ID, settings.ArchiveID)
+	}
+	return opened, nil
+}
+
+func callStore[Result any](b *boundedStore, name string, call func() (Result, error)) (Result, error) {
+	for attempt := 0; ; attempt++ {
+		result, err := callStoreOnce(b, name, call)
+		if err == nil || attempt+1 == storeAttemptCount || archive.IsDamage(err) || errors.Is(err, errStoreTimeout) {
+			return result, err
+		}
+		storeBackoff.Sleep(b.runtime, attempt)
+	}
+}
+
+func callStoreOnce[Result any](b *boundedStore, name string, call func() (Result, error)) (none Result, _ error) {
+	if !b.slots.Acquire(1, 0) {
+		return none, fmt.Errorf("access %s: %w, and %d calls are waiting for it", name, errStoreTimeout, maxStoreCallCount)
+	}
+	var result Result
+	var err error
+	done := b.runtime.NewSignal()
+	b.runtime.Go(func() {
+		result, err = call()
+		b.slots.Release(1)
+		done.Notify()
+	})
+	if !done.Wait(b.timeout) {
+		return none, fmt.Errorf("access %s: %w within %s", name, errStoreTimeout, b.timeout)
+	}
+	return result, err
+}
+
+func (b *boundedStore) Put(name string, parts ...[]byte) error {
+	_, err := callStore(b, name, func() (any, error) { return nil, b.store.Put(name, parts...) })
+	return err
+}
+
+func (b *boundedStore) Get(name string, offset, length int64) ([]byte, error) {
+	return callStore(b, name, func() ([]byte, error) { return b.store.Get(name, offset, length) })
+}
+
+func (b *boundedStore) List(prefix, after string, limit int) ([]store.File, error) {
+	return callStore(b, prefix, func() ([]store.File, error) { return b.store.List(prefix, after, limit) })
+}
+
+func (b *boundedStore) Delete(names ...string) error {
+	_, err := callStore(b, "the files to delete", func() (any, error) { return nil, b.store.Delete(names...) })
+	return err
+}
