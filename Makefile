@@ -21,6 +21,7 @@ export RAPID_SEED ?= 1
 CLIENT_TOOLS ?= $(CURDIR)/.tools/clients
 HTTP_CLIENT_TOOLS ?= $(CURDIR)/.tools/clients-http
 BUILD_TOOLS ?= $(CURDIR)/.tools/clients-build
+BAZEL_TOOLS ?= $(CURDIR)/.tools/clients-bazel
 BUILD_TOOL_PATH = $(BUILD_TOOLS)/npm/bin:$(BUILD_TOOLS)/bazel/bin:$(BUILD_TOOLS)/nix/bin
 
 .PHONY: test-integration test-simulation test-clusters test-scenarios test-race-units test-race-clusters
@@ -127,6 +128,13 @@ $(BUILD_TOOLS)/installed:
 	micromamba create -y -q -p $(BUILD_TOOLS)/npm -c conda-forge nodejs=24.16.0
 	micromamba create -y -q -p $(BUILD_TOOLS)/nix -c conda-forge nix=2.3.16
 	touch $@
+
+$(BAZEL_TOOLS)/installed:
+	micromamba create -y -q -p $(BAZEL_TOOLS)/bazel9 -c conda-forge bazel=9.0.0
+	touch $@
+
+$(BAZEL_TOOLS)/bazel-remote:
+	CGO_ENABLED=1 GOBIN=$(BAZEL_TOOLS) go install github.com/buchgr/bazel-remote/v2@v2.6.4
 
 $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

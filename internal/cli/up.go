@@ -27,7 +27,7 @@ import (
 const upReadyTimeout = 5 * time.Minute
 
 func newUpCommand() *cobra.Command {
-	var options localcluster.Options
+	options := localcluster.Options{HasGRPC: true}
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Run a cluster on this machine until interrupted",
@@ -56,7 +56,8 @@ interruption, repeat the command.`,
 		{"metadata-servers", "number of metadata servers", &options.MetadataServers, localcluster.DefaultServerCount, 1, 2000},
 		{"storage-servers", "number of storage servers", &options.StorageServers, localcluster.DefaultServerCount, 2, 2000},
 		{"backend-servers", "number of backend servers", &options.BackendServers, localcluster.DefaultServerCount, 3, placement.MaxServerCount},
-		{"base-port", "S3 port of the first gateway; the other gateways' follow, then two ports for each node", &options.BasePort, localcluster.DefaultBasePort, 1, 65000},
+		{"base-port", "S3 port of the first gateway; the other gateways' follow, then two ports for each node, and one for each gateway's gRPC",
+			&options.BasePort, localcluster.DefaultBasePort, 1, 65000},
 	}
 	for _, number := range numbers {
 		flags.IntVar(number.value, number.name, 0, fmt.Sprintf("%s (default %d)", number.usage, number.defaultValue))
@@ -176,13 +177,16 @@ func cancelInheritedDrains(ctx context.Context, cluster *localcluster.Cluster, p
 
 func printClusterSummary(output io.Writer, cluster *localcluster.Cluster, elapsed time.Duration) {
 	settings := cluster.Config
-	scheme := "http"
+	scheme, grpcScheme := "http", "grpc"
 	if settings.S3.CertificateFile != "" {
-		scheme = "https"
+		scheme, grpcScheme = "https", "grpcs"
 	}
 	fmt.Fprintf(output, "Tenure is ready after %.1f s: %d processes, %s backend. Ctrl-C stops it.\n\n", elapsed.Seconds(), len(cluster.Processes), settings.Cluster.Backend)
 	for _, endpoint := range cluster.GetEndpoints() {
 		fmt.Fprintf(output, "  S3 endpoint  %s://%s\n", scheme, endpoint)
+	}
+	for _, endpoint := range cluster.GetGRPCEndpoints() {
+		fmt.Fprintf(output, "  Bazel cache  %s://%s\n", grpcScheme, endpoint)
 	}
 	fmt.Fprintf(output, `  Status page  http://%s/ (user admin, password %s)
   Files        %s

@@ -12,8 +12,11 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway/accesslog"
+	"tenure/internal/gateway/reapi"
 	"tenure/internal/gateway/s3"
 	metadataclient "tenure/internal/metadata/client"
 	"tenure/internal/node/admin"
@@ -38,6 +41,8 @@ type gatewayService struct {
 	*role.Gateway
 	server  *s3.Server
 	traffic *trafficRecorder
+	// grpcServer is nil unless grpc_address is set.
+	grpcServer *reapi.Server
 	// keyPair is nil unless the gateway serves HTTPS.
 	keyPair *certificate.KeyPair
 	// accessLog is nil unless s3.access_log_directory is set.
@@ -67,16 +72,22 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 		options.TLS = &tls.Config{GetCertificate: gateway.keyPair.GetCertificate, MinVersion: tls.VersionTLS12}
 	}
 	p.fitMemoryLimit(&options)
+	grpcConnectionCount := p.divideConnections(&options)
 	if gateway.accessLog, err = p.openAccessLog(); err != nil {
 		return nil, err
 	}
 	options.Domain, options.Region, options.ProxyTerminatesTLS, options.AccessLog = settings.Domain, settings.Region, settings.ProxyTerminatesTLS, gateway.accessLog
 	roleOptions := p.Options
 	roleOptions.API.RootAccessKeyID, roleOptions.API.RootSecretKey = settings.AccessKey, settings.SecretKey
-	roleOptions.API.ClusterSecret = []byte(p.settings.Cluster.Secret)
+	roleOptions.API.ClusterSecret, roleOptions.API.GoOnAnyLoop = []byte(p.settings.Cluster.Secret), p.loops.GoOnAnyLoop
 	gateway.Gateway = role.StartGateway(ctx, p.Environment, roleOptions)
 	options.RecordRefusal = gateway.Store.RecordOwnRefusal
 	gateway.server = s3.NewServer(gateway.API, p.loops, options, p.Logger)
+	if grpcConnectionCount > 0 {
+		if err := gateway.startGRPC(options, grpcConnectionCount); err != nil {
+			return nil, err
+		}
+	}
 	gateway.traffic = startTrafficRecorder(ctx, p.Endpoint.Runtime, gateway.server, gateway.Store)
 	p.statusPage = admin.NewStatusPage(p.newAdminClient(gateway.Follower).ReadStatus)
 	go func() {
@@ -160,7 +171,11 @@ func (g *gatewayService) stop(handOver bool) error {
 	if g.server.Drain(); handOver {
 		g.pollers.waitUntilNotified()
 	}
-	err := g.server.Shutdown(ctx)
+	var servers errgroup.Group
+	if servers.Go(func() error { return g.server.Shutdown(ctx) }); g.grpcServer != nil {
+		servers.Go(func() error { return g.grpcServer.Shutdown(ctx) })
+	}
+	err := servers.Wait()
 	if g.accessLog != nil {
 		err = errors.Join(err, g.accessLog.Close(ctx))
 	}

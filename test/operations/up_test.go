@@ -24,7 +24,7 @@ import (
 )
 
 // upPortCount is the number of ports that the default cluster uses.
-const upPortCount = 24
+const upPortCount = 26
 
 // findBasePort returns the first of upPortCount free ports below the ephemeral range.
 func findBasePort(t *testing.T) int {

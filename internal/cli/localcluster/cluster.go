@@ -36,6 +36,8 @@ type Options struct {
 	Gateways, MetadataServers, StorageServers, BackendServers int
 	// BasePort is the first gateway's S3 port. The other gateways' follow, and then two ports for each node.
 	BasePort int
+	// HasGRPC gives each gateway a grpc_address. Their ports follow all others.
+	HasGRPC bool
 	// HasTLS, if set, turns mutual TLS between the nodes on or off.
 	HasTLS *bool
 	// IsRestore leaves the creation of a new cluster to `tenure restore --from`.
@@ -62,10 +64,11 @@ type Cluster struct {
 
 // Description is the content of DescriptionFileName.
 type Description struct {
-	Endpoints []string             `json:"endpoints"`
-	AccessKey string               `json:"access_key"`
-	SecretKey string               `json:"secret_key"`
-	Processes []ProcessDescription `json:"processes"`
+	Endpoints     []string             `json:"endpoints"`
+	GRPCEndpoints []string             `json:"grpc_endpoints,omitempty"`
+	AccessKey     string               `json:"access_key"`
+	SecretKey     string               `json:"secret_key"`
+	Processes     []ProcessDescription `json:"processes"`
 }
 
 // ProcessDescription is one process in a Description.
@@ -113,7 +116,7 @@ func Open(options Options) (*Cluster, error) {
 // CheckPorts returns an error if another program listens on a port of the cluster.
 func (c *Cluster) CheckPorts() error {
 	for _, process := range c.Processes {
-		for _, address := range []string{process.S3Address, process.GetListenAddress(), process.MonitoringAddress} {
+		for _, address := range []string{process.S3Address, process.GRPCAddress, process.GetListenAddress(), process.MonitoringAddress} {
 			if address == "" {
 				continue
 			}
@@ -163,6 +166,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 // Describe returns the cluster's endpoints, credentials and current processes.
 func (c *Cluster) Describe() Description {
 	description := Description{Endpoints: c.GetEndpoints(), AccessKey: c.Config.S3.AccessKey, SecretKey: c.Config.S3.SecretKey}
+	description.GRPCEndpoints = c.GetGRPCEndpoints()
 	for _, process := range c.Processes {
 		description.Processes = append(description.Processes, ProcessDescription{
 			Name: process.Name, Role: process.Role, PID: process.GetPID(), DataDirectory: process.DataDirectory,
@@ -177,6 +181,16 @@ func (c *Cluster) GetEndpoints() []string {
 	var endpoints []string
 	for _, node := range c.Config.GetNodes(config.RoleGateway) {
 		endpoints = append(endpoints, node.S3Address)
+	}
+	return endpoints
+}
+
+// GetGRPCEndpoints returns the "host:port" of each gRPC listener.
+func (c *Cluster) GetGRPCEndpoints() (endpoints []string) {
+	for _, node := range c.Config.Nodes {
+		if node.GRPCAddress != "" {
+			endpoints = append(endpoints, node.GRPCAddress)
+		}
 	}
 	return endpoints
 }

@@ -47,7 +47,7 @@ func prepareConfig(path string, options Options) (*config.Config, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	previousNodes := settings.Nodes
-	settings.Nodes = buildNodes(settings, counts, cmp.Or(options.BasePort, getBasePort(settings)))
+	settings.Nodes = buildNodes(settings, counts, cmp.Or(options.BasePort, getBasePort(settings)), options.HasGRPC)
 	for _, previous := range previousNodes {
 		if index := slices.IndexFunc(settings.Nodes, func(node config.Node) bool { return node.Name == previous.Name }); index >= 0 {
 			settings.Nodes[index].DiskQuota, settings.Nodes[index].Zone = previous.DiskQuota, previous.Zone
@@ -114,7 +114,7 @@ func listNodeNames(existing []config.Node, role config.Role, count int) (names [
 	return names[:count]
 }
 
-func buildNodes(existing *config.Config, counts map[config.Role]int, basePort int) []config.Node {
+func buildNodes(existing *config.Config, counts map[config.Role]int, basePort int, hasGRPC bool) []config.Node {
 	const ip = "127.0.0.1"
 	var nodes []config.Node
 	for _, role := range config.GetRoles() {
@@ -129,6 +129,9 @@ func buildNodes(existing *config.Config, counts map[config.Role]int, basePort in
 			}
 			nodes = append(nodes, node)
 		}
+	}
+	for index := 0; hasGRPC && index < counts[config.RoleGateway]; index++ {
+		nodes[index].GRPCAddress = config.JoinAddress(ip, basePort+counts[config.RoleGateway]+2*len(nodes)+index)
 	}
 	return nodes
 }

@@ -31,6 +31,9 @@ type batch struct {
 
 // runBatch calls start in a task, and returns once that and each of entryCount entries have ended.
 func (r *Request) runBatch(entryCount int, start func(*batch)) {
+	if entryCount == 0 {
+		return
+	}
 	b := &batch{done: r.service.runtime.NewSignal()}
 	b.pendingCount.Store(int64(entryCount) + 1)
 	r.service.options.GoOnAnyLoop(func() {
@@ -125,9 +128,8 @@ func (r *Request) PutObjects(puts []Put) {
 // Download is one entry of DownloadObjects, which fills Data or sets Err.
 type Download struct {
 	Name object.Name
-	// Version is a result of a lookup of Name, and Data receives its bytes from Offset on.
+	// Version is a result of a lookup of Name, and Data has its size.
 	Version *object.Object
-	Offset  int64
 	Data    []byte
 	Err     error
 	input   object.LookupInput
@@ -157,7 +159,7 @@ func (r *Request) DownloadObjects(downloads []Download) {
 }
 
 func (d *Download) readData(store Store) error {
-	content, err := store.DownloadObject(d.input, d.Version, d.Offset, int64(len(d.Data)))
+	content, err := store.DownloadObject(d.input, d.Version, 0, int64(len(d.Data)))
 	if err != nil {
 		return err
 	}

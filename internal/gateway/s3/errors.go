@@ -66,7 +66,8 @@ var (
 	errSignatureMismatch = newError(403, "SignatureDoesNotMatch", "The signature does not match the request. Check the secret key.")
 	errUnavailable       = newError(503, "SlowDown", "The resource is temporarily unavailable. Retry with the same request ID.")
 	errOverloaded        = newError(503, "SlowDown", "The gateway is at its limit of connections or memory. Retry later.").setReason(traffic.RefusalOverload)
-	errRefused           = newError(503, "SlowDown", "The load exceeds the cluster's capacity. Retry later, with the same request ID.").setReason(traffic.RefusalOverload).prepareDocument()
+	errRefused           = newError(503, "SlowDown", "The load exceeds the cluster's capacity. Retry later, with the same request ID.").
+				setReason(traffic.RefusalOverload).prepareDocument()
 	errRequestTimeout    = newError(400, "RequestTimeout", "The request was not received within the timeout.")
 	errIncompleteBody    = newError(400, "IncompleteBody", "The body's length differs from its declared length.")
 	errInvalidURI        = newError(400, "InvalidURI", "The request target is not a percent-encoded absolute path and query.")
@@ -103,7 +104,8 @@ var storeErrors = []struct {
 		"It admits only an upload or copy without a condition whose bytes and stored headers equal the object's.").setReason(traffic.RefusalWriteRule)},
 	{object.ErrContentMismatch, newError(400, "BadDigest",
 		"A content-addressed rule requires that the key's last segment is the SHA-256 of the body, in lower-case hexadecimal.").setReason(traffic.RefusalWriteRule)},
-	{object.ErrConditionRequired, newError(403, "AccessDenied", "A write rule requires If-None-Match: *, or If-Match with an ETag, for the key.").setReason(traffic.RefusalWriteRule)},
+	{object.ErrConditionRequired, newError(403, "AccessDenied", "A write rule requires If-None-Match: *, or If-Match with an ETag, for the key.").
+		setReason(traffic.RefusalWriteRule)},
 	{object.ErrAccessRevoked, newError(403, "AccessDenied", "The access key, the role, its grant or the public prefix has been revoked.")},
 	{object.ErrQuotaExceeded, newError(403, "QuotaExceeded", "The write would exceed the bucket's quota. "+
 		"Delete objects, abort unfinished multipart uploads, or ask an administrator to raise it.").setReason(traffic.RefusalQuota)},

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"tenure/internal/gateway/api"
+	"tenure/internal/gateway/bazel"
 	"tenure/internal/object"
 )
 
@@ -51,6 +52,9 @@ func lookUpCurrentVersion(r *request) error {
 }
 
 func answerLookup(r *request) error {
+	if bazel.MayChangeLookup(r.name.Key) {
+		r.call.version, r.call.err = bazel.ApplyRule(&r.api, r.name, r.call.version, r.call.err)
+	}
 	err := readCurrentVersion(r, r.download.initialBytes)
 	if err == nil || !errors.Is(err, object.ErrSuperseded) {
 		return err

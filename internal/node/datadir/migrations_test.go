@@ -75,7 +75,9 @@ func TestSaveOfTheDiskKeepsARaisedFormat(t *testing.T) {
 	var group sync.WaitGroup
 	for version := range clustermap.Version(4) {
 		group.Go(func() { assert.NoError(t, directory.SaveDisk(identity.Disk{Joined: true, MapVersion: version})) })
-		group.Go(func() { assert.NoError(t, directory.SaveClusterVersion(clusterversion.Latest+1-clusterversion.Version(version))) })
+		group.Go(func() {
+			assert.NoError(t, directory.SaveClusterVersion(clusterversion.Latest+1-clusterversion.Version(version)))
+		})
 	}
 	group.Wait()
 	require.Equal(t, clusterversion.Latest+1, directory.GetClusterVersion())

@@ -127,7 +127,7 @@ func ReserveSubnet(t testing.TB) string {
 func assignAddresses(settings *config.Config, subnet string) {
 	for index := range settings.Nodes {
 		node := &settings.Nodes[index]
-		for _, address := range []*string{&node.Address, &node.MonitoringAddress, &node.S3Address} {
+		for _, address := range []*string{&node.Address, &node.MonitoringAddress, &node.S3Address, &node.GRPCAddress} {
 			if _, port, err := net.SplitHostPort(*address); err == nil {
 				*address = fmt.Sprintf("%s.%d:%s", subnet, 1+index%254, port)
 			}
