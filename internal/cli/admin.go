@@ -35,15 +35,19 @@ func bindAdminAction(command *cobra.Command, action func(adminContext) error) *c
 			return err
 		}
 		defer closeClient()
-		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-		defer table.Flush()
-		err = action(adminContext{Client: client, arguments: arguments, output: table, progress: command.ErrOrStderr()})
+		err = runAdminAction(command, client, arguments, action)
 		if refusal := client.Endpoint.GetClusterVersion().GetRefusal(); err != nil && refusal != nil {
 			return refusal // It is the cause of every failed call.
 		}
 		return err
 	}
 	return command
+}
+
+func runAdminAction(command *cobra.Command, client *admin.Client, arguments []string, action func(adminContext) error) error {
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	return action(adminContext{Client: client, arguments: arguments, output: table, progress: command.ErrOrStderr()})
 }
 
 // requireArguments is like cobra.ExactArgs, and its error shows the usage.

@@ -35,6 +35,7 @@ func newInitCommand() *cobra.Command {
 
 A host is an IP address or DNS name that every node can reach, optionally followed
 by @ZONE. Repeat a host in a role's list to run several nodes of that role on it.
+Gateways and metadata servers need no hosts, since they can join later.
 
 The number of shards is fixed at the first start, so state the size that you plan for.`,
 		Example: `  tenure init --hosts 10.0.0.1,10.0.0.2,10.0.0.3 --planned-objects 30e9
@@ -55,9 +56,9 @@ The number of shards is fixed at the first start, so state the size that you pla
 	command.MarkFlagsMutuallyExclusive("shard-count", "planned-objects")
 	command.MarkFlagsMutuallyExclusive("shard-count", "planned-writes")
 	flags.StringVar(&options.layout.DataDirectory, "data-dir", "/var/lib/tenure", "parent of the nodes' data directories")
-	flags.IntVar(&options.layout.S3Port, "s3-port", 9000, "S3 port of a host's first gateway")
+	flags.IntVar(&options.layout.S3Port, "s3-port", config.DefaultS3Port, "S3 port of a host's first gateway")
 	flags.IntVar(&options.layout.GRPCPort, "grpc-port", 0, "port of a host's first gateway for Bazel's cache over gRPC, such as 9092 (default none)")
-	flags.IntVar(&options.layout.BasePort, "base-port", 7000, "first of the 400 ports for calls between nodes and for monitoring")
+	flags.IntVar(&options.layout.BasePort, "base-port", config.DefaultBasePort, "first of the 400 ports for calls between nodes and for monitoring")
 	flags.BoolVar(&options.useTLS, "tls", false, "use mutual TLS between nodes (default true, unless every host is a loopback address)")
 	flags.BoolVar(&settings.Monitoring.Pprof, "pprof", false, "serve pprof on every node")
 	options.from = addNewClusterFlags(command, "")
@@ -79,7 +80,7 @@ func (o *initOptions) writeConfig(command *cobra.Command, settings *config.Confi
 				hosts = hosts[:min(len(hosts), defaultBackendCount)]
 			}
 		}
-		if len(hosts) == 0 {
+		if len(hosts) == 0 && role.IsStateful() {
 			return fmt.Errorf("no hosts for the %s role; pass --hosts or --%s-hosts, or use 'tenure up' for one machine", role, role)
 		}
 		o.layout.Hosts[role] = hosts

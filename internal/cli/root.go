@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -59,6 +57,7 @@ func newRootCommand(version string) *cobra.Command {
 	root.AddCommand(
 		newUpCommand(),
 		newInitCommand(),
+		newSecretsCommand(),
 		newCreateCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
@@ -92,26 +91,4 @@ func getModuleVersion() string {
 		return info.Main.Version
 	}
 	return "(devel)"
-}
-
-// addConfigFlag adds --config to command and its subcommands, and returns a function that loads the selected file.
-func addConfigFlag(command *cobra.Command) func() (*config.Config, error) {
-	getPath := addConfigPathFlag(command)
-	return func() (*config.Config, error) {
-		settings, err := config.Load(getPath())
-		return settings, explainConfigError(err)
-	}
-}
-
-// addConfigPathFlag is addConfigFlag for a command that needs the selected path.
-func addConfigPathFlag(command *cobra.Command) (getPath func() string) {
-	path := command.PersistentFlags().StringP("config", "c", "", "configuration file, or its directory (default $TENURE_CONFIG, or else "+defaultDirectory+")")
-	return func() string { return cmp.Or(*path, os.Getenv("TENURE_CONFIG"), defaultDirectory) }
-}
-
-func explainConfigError(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w; pass --config with the file that 'tenure init' or 'tenure up' wrote", err)
-	}
-	return err
 }

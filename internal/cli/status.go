@@ -24,44 +24,66 @@ version, or if the condition of --wait or --safe-to-stop does not hold.`,
 		Example: `  tenure status --wait 10m                         # follow a catch-up or repair until it ends
   tenure status --safe-to-stop storage-2 --wait 1m && systemctl restart tenure-storage@storage-2
   tenure status --safe-to-stop 10.0.0.2 --wait 1m && ssh 10.0.0.2 reboot
-  tenure status --safe-to-stop east --safe-to-stop gateway-5   # a zone and a node together`,
+  tenure status --safe-to-stop east --safe-to-stop gateway-5   # a zone and a node together
+  tenure status --url 10.0.0.1:7050 --password-file monitoring.password   # read-only`,
 		Args: requireArguments(0),
 	}
-	flags, useJSON := command.Flags(), addJSONFlag(command)
-	listNodes := flags.Bool("nodes", false, "also list the healthy nodes")
-	listShards := flags.Bool("shards", false, "also list each shard's owner and epoch")
-	stoppedNames := flags.StringArray("safe-to-stop", nil, "only report whether the node, host or zone `NAME` can be stopped now; repeat it for several at once")
-	timeout := flags.Duration("wait", 0, "show progress for at most this long, until NAME is safe to stop, "+
+	flags, options := command.Flags(), &statusOptions{useJSON: addJSONFlag(command)}
+	flags.BoolVar(&options.listsNodes, "nodes", false, "also list the healthy nodes")
+	flags.BoolVar(&options.listsShards, "shards", false, "also list each shard's owner and epoch")
+	flags.StringArrayVar(&options.stoppedNames, "safe-to-stop", nil,
+		"only report whether the node, host or zone `NAME` can be stopped now; repeat it for several at once")
+	flags.DurationVar(&options.timeout, "wait", 0, "show progress for at most this long, until NAME is safe to stop, "+
 		"or the cluster is healthy apart from refused or stalled requests, limits and differing settings")
-	return bindAdminAction(command, func(c adminContext) error {
+	bindAdminAction(command, func(c adminContext) error {
 		readStatus := c.ReadStatus
-		if *timeout > 0 && !flags.Changed("safe-to-stop") {
+		if options.timeout > 0 && len(options.stoppedNames) == 0 {
 			readStatus = c.ReadProgress
 		}
-		status, err := pollStatusFrom(c, readStatus, *timeout, func(status *admin.Status) (string, error) {
-			if flags.Changed("safe-to-stop") {
-				return status.FindStopRisk(*stoppedNames)
-			} else if *timeout > 0 && !status.IsSettled() {
-				return status.FormatProblems(), nil
+		status, err := pollStatusFrom(c, readStatus, options.timeout, func(status *admin.Status) (string, error) {
+			if len(options.stoppedNames) > 0 {
+				return status.FindStopRisk(options.stoppedNames)
 			}
-			return "", nil
+			return options.describeRecovery(status), nil
 		})
-		switch {
-		case *useJSON:
-			err = errors.Join(err, c.printJSON(status))
-		case !flags.Changed("safe-to-stop"):
-			printStatus(c, status, *listNodes, *listShards)
-		case err == nil:
-			c.printf("%s safe to stop.\n", admin.FormatSubject(*stoppedNames))
-			return nil
-		}
-		if mismatch := status.FindProblem(admin.KindVersionMismatch); err == nil && mismatch != nil {
-			err = errors.New(mismatch.Message)
-		} else if err == nil && status.Controller == "" {
-			err = errors.New("no controller answers")
-		}
-		return err
+		return options.printResult(c, status, err)
 	})
+	addRemoteStatusFlags(command, options)
+	return command
+}
+
+type statusOptions struct {
+	useJSON                 *bool
+	listsNodes, listsShards bool
+	stoppedNames            []string
+	timeout                 time.Duration
+}
+
+// describeRecovery returns what --wait still waits for, or "".
+func (o *statusOptions) describeRecovery(status *admin.Status) string {
+	if o.timeout > 0 && !status.IsSettled() {
+		return status.FormatProblems()
+	}
+	return ""
+}
+
+// printResult takes the results of pollStatusFrom, and returns the error of the command.
+func (o *statusOptions) printResult(c adminContext, status *admin.Status, err error) error {
+	switch {
+	case *o.useJSON:
+		err = errors.Join(err, c.printJSON(status))
+	case len(o.stoppedNames) == 0:
+		printStatus(c, status, o.listsNodes, o.listsShards)
+	case err == nil:
+		c.printf("%s safe to stop.\n", admin.FormatSubject(o.stoppedNames))
+		return nil
+	}
+	if mismatch := status.FindProblem(admin.KindVersionMismatch); err == nil && mismatch != nil {
+		err = errors.New(mismatch.Message)
+	} else if err == nil && status.Controller == "" {
+		err = errors.New("no controller answers")
+	}
+	return err
 }
 
 // pollStatus reads the status until describeRemaining returns "" or an error,

@@ -61,7 +61,7 @@ func (p *process) startBackendAfterAdmission(ctx context.Context) service {
 		admission := &identity.Admission{
 			Endpoint: p.Endpoint, Store: p.directory, Name: p.self.Name, IsRecovered: pending != nil, ReportDelay: reportDelay,
 			BackendServers: p.listOtherNodes(config.RoleBackend), StorageServers: p.listOtherNodes(config.RoleStorage),
-			StatelessNodes: p.listOtherNodes(config.RoleGateway, config.RoleMetadata), MayCreate: p.directory.HasCreationPermit(),
+			StatelessNodes: p.listOtherNodes(config.RoleGateway, config.RoleMetadata), Roster: p.Roster, MayCreate: p.directory.HasCreationPermit(),
 		}
 		if err := admission.Wait(ctx); err != nil {
 			return err

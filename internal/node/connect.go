@@ -14,6 +14,7 @@ import (
 	backendclient "tenure/internal/backend/client"
 	"tenure/internal/backend/placement"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/roster"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/node/role"
@@ -85,15 +86,18 @@ func connectWithVersions(settings *config.Config, self config.Node, versions clu
 	}
 	connection.MetadataServers, connection.StorageServers = connection.listOtherNodes(config.RoleMetadata), connection.listOtherNodes(config.RoleStorage)
 	if self.Role == config.RoleMetadata {
-		ordinal := slices.IndexFunc(settings.GetNodes(self.Role), func(node config.Node) bool { return node.Name == self.Name })
-		connection.BackendHints = connection.BackendClient.GetHints(max(0, ordinal))
+		connection.BackendHints = connection.BackendClient.GetHints(getLogOrdinal(settings, self))
+	}
+	connection.Roster = &roster.Client{
+		Endpoint: endpoint, SelfName: self.Name, ExpectsJoinedNodes: !settings.HasNode(self.Name) || !settings.IsLoopbackOnly(),
+		ListKeepers: func() []rpc.Peer { return roster.SelectKeepers(connection.BackendClient.GetDirectory()) },
 	}
 	return connection, nil
 }
 
-// listConfiguredPeers returns self, the backend servers and then the other nodes.
+// listConfiguredPeers returns self if it has a table, the backend servers and then the other nodes.
 func listConfiguredPeers(settings *config.Config, self config.Node) (peers []rpc.Peer) {
-	if self.Name != "" {
+	if settings.HasNode(self.Name) {
 		peers = append(peers, self.GetPeer())
 	}
 	for _, node := range slices.Concat(settings.GetNodes(config.RoleBackend), settings.Nodes) {

@@ -41,6 +41,8 @@ type service interface {
 // Arguments holds the settings of a process that are not in the configuration file.
 type Arguments struct {
 	Version string
+	// Source is where the configuration came from.
+	Source config.Source
 }
 
 // process is what all roles have in common.
@@ -88,6 +90,11 @@ func Run(settings *config.Config, self config.Node, arguments Arguments, signals
 	if err := checkLoopbackName(self, listener.Addr().(*net.TCPAddr).IP, p.settings.Nodes, net.LookupIP); err != nil {
 		return err
 	}
+	leaveRoster, err := p.enterRoster()
+	if err != nil {
+		return err
+	}
+	defer leaveRoster()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go p.followLoad(ctx, plan)

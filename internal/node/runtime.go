@@ -26,7 +26,10 @@ const maxOwnerLoopCount = 7
 
 // takeCores gives the process its share of the machine. max_procs and GOMAXPROCS take precedence.
 func takeCores(settings *config.Config, self config.Node, logger *slog.Logger) cores.Plan {
-	neighbors := cores.FindNeighbors(settings.Nodes, self)
+	var neighbors []config.Node
+	if settings.HasNode(self.Name) { // The plans of the other nodes have no share for a joined one.
+		neighbors = cores.FindNeighbors(settings.Nodes, self)
+	}
 	// On one core, the kernel shares the time between the event loop and background work better than Go does.
 	plan := cores.Plan{ProcessorCount: cmp.Or(self.MaxProcs, max(runtime.GOMAXPROCS(0), 2))}
 	if os.Getenv("GOMAXPROCS") != "" {

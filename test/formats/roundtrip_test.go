@@ -18,6 +18,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/logwitness"
 	"tenure/internal/cluster/mapstore"
+	"tenure/internal/cluster/roster"
 	"tenure/internal/cluster/witness"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/gateway/session"
@@ -79,7 +80,7 @@ func listMessages() []codec {
 		&backendrpc.AcceptLossRequest{}, &witness.Record{}, &witness.Announcement{}, &witness.ExchangeRequest{}, &witness.ExchangeReply{},
 		&logwitness.AppendRequest{}, &logwitness.List{}, &logwitness.LogRequest{}, &logwitness.ObservedReply{}, &logwitness.ReadReply{}, &backendrpc.BootToken{},
 		&backendrpc.ScrubPosition{}, &collector.Usage{}, &commitlog.Checkpoint{}, &usage.BucketSize{}, &usage.Histogram{}, &usage.Table{},
-		&mapstore.Recovery{}, &admin.NodeReport{}, &admin.ProbeRequest{}, &cores.Claim{}, &session.Session{},
+		&mapstore.Recovery{}, &admin.NodeReport{}, &admin.ProbeRequest{}, &cores.Claim{}, &roster.List{}, &session.Session{},
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/quorum"
+	"tenure/internal/cluster/roster"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -45,6 +46,8 @@ type Admission struct {
 	Name string
 	// The other nodes of the configuration, by role. StatelessNodes holds the gateways and the metadata servers.
 	BackendServers, StorageServers, StatelessNodes []rpc.Peer
+	// Roster has the gateways and metadata servers that the configuration lacks. It may be nil.
+	Roster *roster.Client
 	// MayCreate has the effect of a standing RequestCreation. The caller keeps it on the disk, so a failed mount hides it.
 	MayCreate bool
 	// IsRecovered means that a recovery has named this disk, so that empty ones may join beside it alone.
@@ -211,7 +214,8 @@ func (a *Admission) chooseCreation(backends pollResult, mayCreate bool) (creatio
 	if memberCount >= quorumSize || memberCount > 0 && a.isMergeApproved.Load() {
 		return creation, false, nil
 	}
-	storage, stateless := pollNodes(a.Endpoint, a.StorageServers), pollNodes(a.Endpoint, a.StatelessNodes)
+	statelessNodes, isSettled := a.Roster.AddNodes(a.StatelessNodes)
+	storage, stateless := pollNodes(a.Endpoint, a.StorageServers), pollNodes(a.Endpoint, statelessNodes)
 	used := slices.Concat(storage.joined, stateless.joined)
 	switch {
 	case len(used) > 0 && memberCount == 0 && len(backends.silent) == 0:
@@ -230,6 +234,8 @@ func (a *Admission) chooseCreation(backends pollResult, mayCreate bool) (creatio
 	// Only the server with the lowest name draws the ID, so that all agree on it.
 	case slices.ContainsFunc(a.BackendServers, func(peer rpc.Peer) bool { return peer.Name < a.Name }) || len(backends.silent) > 0:
 		err = fmt.Errorf("the cluster is new, and waits for its backend servers (no answer: %s)", FormatNames(backends.silent))
+	case !isSettled && !a.MayCreate: // The permit is as new as the cluster's ID, so no node can have state.
+		err = roster.ErrUnsettled
 	default:
 		return clustermap.CreationID(max(1, a.Endpoint.Runtime.Random())), true, nil
 	}

@@ -14,6 +14,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/cluster/rollback"
+	"tenure/internal/cluster/roster"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -31,6 +32,8 @@ type Check struct {
 	Name string
 	// The other nodes of the configuration, by role.
 	MetadataServers, StorageServers []rpc.Peer
+	// Roster has the other metadata servers. It may be nil.
+	Roster *roster.Client
 	// RepairDelay is that of PublisherDependencies.
 	RepairDelay time.Duration
 	// BaseMap is that of mapstore.Options.
@@ -206,7 +209,8 @@ func (c *Check) StartFollowing(ctx context.Context, hasActed func() bool) {
 }
 
 func (c *Check) drawMetadataServers() []rpc.Peer {
-	return drawPeers(c.Endpoint.Runtime, c.MetadataServers)
+	servers, _ := c.Roster.AddMetadataServers(c.MetadataServers)
+	return drawPeers(c.Endpoint.Runtime, servers)
 }
 
 // drawPeers returns up to maxWitnessCount of peers.

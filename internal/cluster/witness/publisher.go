@@ -11,6 +11,7 @@ import (
 	"tenure/internal/backend/backendrpc"
 	backendclient "tenure/internal/backend/client"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/roster"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -81,6 +82,8 @@ type PublisherDependencies struct {
 	RepairDelay time.Duration
 	// MetadataServers and StorageServers are the other ones of the configuration.
 	MetadataServers, StorageServers []rpc.Peer
+	// Roster has the other metadata servers. It may be nil.
+	Roster *roster.Client
 	// Exit, if set, ends the process. It does not block.
 	Exit func(reason error)
 }

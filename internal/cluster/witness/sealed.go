@@ -21,7 +21,8 @@ func (p *Publisher) exitIfSealedAfterRollback(current *clustermap.Map) {
 	if refusal == nil || !errors.Is(refusal.Err, backendclient.ErrRolledBack) || p.Exit == nil {
 		return
 	}
-	peers := slices.Concat(p.drawOtherMembers(current), drawPeers(p.Endpoint.Runtime, p.MetadataServers)) // current may list none that runs now.
+	servers, _ := p.Roster.AddMetadataServers(p.MetadataServers)
+	peers := slices.Concat(p.drawOtherMembers(current), drawPeers(p.Endpoint.Runtime, servers)) // current may list none that runs now.
 	if hasUsedRefusedBoots(fetchRecords(p.relaying, getConfirmedRecord, peers), refusal) {
 		p.Exit(errSealedAfterRollback)
 	}

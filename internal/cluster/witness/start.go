@@ -10,6 +10,7 @@ import (
 	"tenure/internal/cluster/identity"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/cluster/rollback"
+	"tenure/internal/cluster/roster"
 )
 
 // expectedCheckerCount is how many metadata servers that start together poll all storage servers at once.
@@ -43,20 +44,24 @@ func (c *Check) WaitForCurrentBackend(ctx context.Context, store backend.Backend
 
 // checkStart makes one attempt. skippedCount earlier ones were left to other metadata servers.
 func (c *Check) checkStart(store backend.Backend, skippedCount int) (err error) {
-	local, positions := &rollback.Local{}, &rollback.Evidence{Members: identity.PollPositions(c.Endpoint, c.MetadataServers).Joined}
+	servers, isSettled := c.Roster.AddMetadataServers(c.MetadataServers)
+	local, positions := &rollback.Local{}, &rollback.Evidence{Members: identity.PollPositions(c.Endpoint, servers).Joined}
 	if _, err = mapstore.ReadProposedVersion(store); err != nil { // No storage server is polled while the backend is down.
 		return fmt.Errorf("waiting for the backend servers: %w", err)
 	}
 	// A running metadata server has compared the positions of the storage disks.
 	if len(positions.Members) == 0 {
 		// One check suffices for all, and each opens a connection to every storage server. So few start, and then ever more.
-		if c.Endpoint.Runtime.Random()%uint64(1+len(c.MetadataServers)) >= expectedCheckerCount<<skippedCount {
+		if c.Endpoint.Runtime.Random()%uint64(1+len(servers)) >= expectedCheckerCount<<skippedCount {
 			return errLeftToOthers
 		}
 		positions.Disks = new(identity.PollPositions(c.Endpoint, c.StorageServers))
 	}
 	if local.Map, err = c.loadMap(store); err != nil {
 		return err
+	}
+	if !isSettled && c.Roster.ExpectsJoinedNodes {
+		return roster.ErrUnsettled // One that has outlived the backend servers may be the only evidence of a rollback (R47).
 	}
 	if local.ProposedVersion, err = mapstore.ReadProposedVersion(store); err != nil {
 		return fmt.Errorf("waiting for the backend servers: %w", err)

@@ -102,7 +102,7 @@ func (s *Status) addBackendImpact(layout *placement.Placement) {
 
 func (s *Status) addGatewayImpact() {
 	gateways := s.Roles[slices.Index(config.GetRoles(), config.RoleGateway)]
-	if gateways.NodeCount > 0 && gateways.StateCounts[StateReady] == 0 {
+	if gateways.StateCounts[StateReady] == 0 {
 		s.addProblem(KindNoGateway, nil, "no gateway is ready for requests")
 	}
 	if sum := s.sumTraffic(); sum.ServerErrorsPerSecond > 0 && sum.ServerErrorsPerSecond >= minServerErrorShare*sum.RequestsPerSecond {

@@ -21,9 +21,8 @@ func (s *Status) addIdentityProblems(source *snapshot) {
 	}
 	namesByDifference := map[string][]string{}
 	for _, node := range source.nodes {
-		// A node that the file lacks has no expected settings. Adding a node needs no restart of the others.
-		if configured, err := source.settings.FindNode(node.Role, node.Name); err == nil && node.report != nil {
-			if difference := describeDifference(node.report.Settings, source.settings.ListSettings(configured)); difference != "" {
+		if node.report != nil { // A node without a table has its own labels, and the settings of the cluster.
+			if difference := describeDifference(node.report.Settings, source.settings.ListSettings(node.Node)); difference != "" {
 				namesByDifference[difference] = append(namesByDifference[difference], node.Name)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"tenure/internal/node/config"
+	"tenure/internal/node/telemetry"
 )
 
 // statusLifetime bounds the load that any number of viewers put on the cluster.
@@ -28,7 +29,8 @@ type statusPage struct {
 
 	mutex  sync.Mutex
 	status *Status
-	readAt time.Time
+	// The read of status lasted from readStartedAt to readAt.
+	readStartedAt, readAt time.Time
 }
 
 type pageData struct {
@@ -84,6 +86,10 @@ func NewStatusPage(readStatus func() *Status) http.Handler {
 }
 
 func (p *statusPage) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == telemetry.StatusPath {
+		p.serveJSON(writer, request)
+		return
+	}
 	role := config.Role(request.URL.Query().Get("role"))
 	if role != "" && !slices.Contains(config.GetRoles(), role) {
 		http.Error(writer, "role must be gateway, metadata, storage or backend", http.StatusBadRequest)
@@ -105,10 +111,16 @@ func (p *statusPage) getRecentStatus() (*Status, time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.status == nil || time.Since(p.readAt) >= statusLifetime {
-		p.status = p.readStatus()
-		p.readAt = time.Now()
+		p.refreshStatus()
 	}
 	return p.status, p.readAt
+}
+
+// refreshStatus requires p.mutex.
+func (p *statusPage) refreshStatus() {
+	p.readStartedAt = time.Now()
+	p.status = p.readStatus()
+	p.readAt = time.Now()
 }
 
 func buildPageData(status *Status, readAt time.Time, role config.Role, listsAllBuckets bool) pageData {

@@ -67,9 +67,9 @@ func (c *Client) readStatus(probesDisks bool) *Status {
 	s.controller, s.controllerErr = controllerclient.New(c.Endpoint, c.Watcher, options, c.Logger).GetStatus()
 	if s.current = c.Watcher.GetMap(); s.controller != nil {
 		s.current = c.Watcher.WaitForVersion(s.controller.MapVersion, mapTimeout)
-		s.addUnconfiguredNodes()
 		s.usage, _ = collector.ReadUsage(c.Endpoint, c.Watcher, usageCallTimeout) // The status is complete without it.
 	}
+	s.addUnconfiguredNodes(c.Roster.ReadList().Entries)
 	// The probes come last, so that advice to stop a node accounts for failures that the controller has not noticed yet.
 	c.probeNodes(s)
 	return s.buildStatus()
@@ -92,29 +92,6 @@ func (c *Client) probeNodes(s *snapshot) {
 		return nil
 	})
 	c.probeLayout(s)
-}
-
-// addUnconfiguredNodes adds the nodes that joined with a newer configuration file, or were removed from it without a drain.
-func (s *snapshot) addUnconfiguredNodes() {
-	isListed := map[string]bool{}
-	for _, node := range s.nodes {
-		isListed[node.Name] = true
-	}
-	addNode := func(role config.Role, node clustermap.Node) {
-		if !isListed[node.Name] {
-			isListed[node.Name] = true
-			s.nodes = append(s.nodes, nodeSnapshot{Node: config.Node{Name: node.Name, Role: role, Host: node.Host, Zone: node.Zone, Address: node.Address}})
-		}
-	}
-	for _, gateway := range s.controller.Gateways {
-		addNode(config.RoleGateway, gateway.Heartbeat.Node)
-	}
-	for _, member := range s.controller.Members {
-		addNode(config.RoleMetadata, member.Member.Node)
-	}
-	for _, server := range s.controller.StorageServers {
-		addNode(config.RoleStorage, server.Server.Node)
-	}
 }
 
 func (c *Client) probeNode(node *nodeSnapshot, peers []Peer) error {

@@ -61,7 +61,7 @@ type Config struct {
 // Cluster holds the settings that all roles share.
 type Cluster struct {
 	ID              string   `toml:"id" comment:"Recorded in every data directory. Only 'tenure restore' changes it."`
-	Secret          string   `toml:"secret" comment:"Authenticates nodes to each other, and derives the secrets of access keys."`
+	Secret          string   `toml:"secret,omitempty" secret:"true" comment:"Authenticates nodes to each other, and derives the secrets of access keys."`
 	Backend         string   `toml:"backend" comment:"ordered or widecolumn. Fixed at the first start."`
 	ShardCount      int      `toml:"shard_count" comment:"About ten times the largest number of metadata servers. Fixed at the first start."`
 	LeaseDuration   Duration `toml:"lease_duration" comment:"A metadata server that is silent for this long loses its shards."`
@@ -73,6 +73,8 @@ type Cluster struct {
 	RepairRate      ByteSize `toml:"repair_rate" comment:"Bytes per second that one storage or backend server receives for repair, drain and catch-up."`
 	VolumeSize      ByteSize `toml:"volume_size" comment:"The unit of repair and of space reclamation. auto grows with the data, from 256MiB to 16GiB."`
 	IndexCacheSize  ByteSize `toml:"index_cache_size" comment:"Memory of each metadata server's cache of index entries."`
+	// SecretsDirectory is omitted unless it is set. See secrets.go.
+	SecretsDirectory string `toml:"secrets_directory,omitempty" comment:"Holds one file for each secret, such as cluster.secret."`
 }
 
 const automaticSize ByteSize = "auto"
@@ -88,7 +90,7 @@ func (c Cluster) GetVolumeSizes() (initialBytes, maxBytes int64) {
 // S3 holds the settings of the gateways.
 type S3 struct {
 	AccessKey       string   `toml:"access_key" comment:"The administrator's credentials. Create keys for clients with 'tenure key create'."`
-	SecretKey       string   `toml:"secret_key"`
+	SecretKey       string   `toml:"secret_key,omitempty" secret:"true"`
 	Region          string   `toml:"region"`
 	CacheSize       ByteSize `toml:"cache_size" comment:"Memory of each gateway's cache of small bodies."`
 	Domain          string   `toml:"domain" comment:"If set, BUCKET.DOMAIN addresses a bucket (virtual-host style)."`
@@ -111,7 +113,7 @@ type Collection struct {
 
 // Monitoring holds the settings of logs and of every node's HTTP endpoints.
 type Monitoring struct {
-	Password string `toml:"password" comment:"Protects the status page and pprof. The user name is 'admin'."`
+	Password string `toml:"password,omitempty" secret:"true" comment:"Protects the status page and pprof. The user name is 'admin'."`
 	LogLevel string `toml:"log_level" comment:"debug, info, warn or error."`
 	Pprof    bool   `toml:"pprof" comment:"Serves /debug/pprof/ on each monitoring_address."`
 }
@@ -119,9 +121,9 @@ type Monitoring struct {
 // TLS holds PEM-encoded credentials for connections between nodes.
 type TLS struct {
 	Enabled     bool   `toml:"enabled"`
-	Authority   string `toml:"authority,multiline,omitempty"`
-	Certificate string `toml:"certificate,multiline,omitempty"`
-	Key         string `toml:"key,multiline,omitempty"`
+	Authority   string `toml:"authority,multiline,omitempty" secret:"true"`
+	Certificate string `toml:"certificate,multiline,omitempty" secret:"true"`
+	Key         string `toml:"key,multiline,omitempty" secret:"true"`
 }
 
 // Node is one process.
@@ -214,5 +216,9 @@ func (c *Config) FindNode(role Role, name string) (Node, error) {
 		}
 		names = append(names, node.Name)
 	}
-	return Node{}, fmt.Errorf("the configuration has no %s node named %q; pass --name with one of: %s", role, name, strings.Join(names, ", "))
+	fix := "pass --name with one of: " + strings.Join(names, ", ")
+	if !role.IsStateful() {
+		fix = "pass --advertise-address to run without a [[node]] table, or " + fix
+	}
+	return Node{}, fmt.Errorf("the configuration has no %s node named %q; %s", role, name, fix)
 }

@@ -18,31 +18,13 @@ import (
 	"tenure/internal/node/datadir"
 )
 
+const byteOrderMark = "\ufeff"
+
 const fileHeader = "# Tenure cluster configuration. Every node uses the same file. It holds secrets: keep it at mode 0600.\n\n"
 
 // Load reads and validates the file at path, or FileName in it if path is a
 // directory. Relative paths in the file are resolved against the file's directory.
-func Load(path string) (*Config, error) {
-	path = resolvePath(path)
-	document, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read the configuration: %w", err)
-	}
-	config, err := Parse(path, document)
-	if err != nil {
-		return nil, err
-	}
-	paths := []*string{&config.S3.CertificateFile, &config.S3.KeyFile}
-	for index := range config.Nodes {
-		paths = append(paths, &config.Nodes[index].DataDirectory)
-	}
-	for _, value := range paths {
-		if *value != "" && !filepath.IsAbs(*value) {
-			*value = filepath.Join(filepath.Dir(path), *value)
-		}
-	}
-	return config, nil
-}
+func Load(path string) (*Config, error) { return Source{Path: path}.Load() }
 
 func resolvePath(path string) string {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
@@ -51,39 +33,62 @@ func resolvePath(path string) string {
 	return path
 }
 
-// Parse decodes and validates document. Each line of an error starts with name and a line number, and quotes no secret.
+// Parse decodes and validates document, and reads its cluster.secrets_directory. Each line of an error starts with name, and quotes no secret.
 func Parse(name string, document []byte) (*Config, error) {
-	document = bytes.TrimPrefix(document, []byte("\ufeff"))
 	config := getDefaults()
-	err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(config)
+	lines, err := decodeDocument(name, document, config)
 	if err != nil {
+		return nil, err
+	}
+	if err := config.readSecrets(name); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	if err := describeProblems(name, lines, config.findProblems()); err != nil {
+		return nil, err
+	}
+	return config, nil
+}
+
+// decodeDocument sets the keys of config that document has, and returns the result of indexLines.
+func decodeDocument(name string, document []byte, config *Config) (lines map[string]int, err error) {
+	document = bytes.TrimPrefix(document, []byte(byteOrderMark))
+	if err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(config); err != nil {
 		return nil, describeDecodeError(name, document, err)
 	}
-	lines, err := indexLines(document)
-	if err != nil {
+	if lines, err = indexLines(document); err != nil {
 		return nil, fmt.Errorf("%s:%w", name, err)
 	}
 	if len(lines) == 0 {
 		return nil, fmt.Errorf("%s:1: the file has no keys; copy the cluster's configuration here, or write a new one with 'tenure init'", name)
 	}
-	var errs []error
-	for _, problem := range config.findProblems() {
-		errs = append(errs, fmt.Errorf("%s:%d: %w", name, findLine(lines, problem.path), problem))
-	}
-	if len(errs) > 0 {
-		return nil, errors.Join(errs...)
-	}
-	return config, nil
+	return lines, nil
 }
 
-// Save validates c and atomically writes it to path with mode 0600.
-func (c *Config) Save(path string) error {
+// describeProblems returns nil if there are none. name is empty if no file has the values.
+func describeProblems(name string, lines map[string]int, problems []problem) error {
 	var errs []error
-	for _, problem := range c.findProblems() {
-		errs = append(errs, problem)
+	for _, problem := range problems {
+		if name == "" {
+			errs = append(errs, problem)
+		} else {
+			errs = append(errs, fmt.Errorf("%s:%d: %w", name, findLine(lines, problem.path), problem))
+		}
 	}
-	document, err := toml.Marshal(c)
-	if err := errors.Join(append(errs, err)...); err != nil {
+	return errors.Join(errs...)
+}
+
+// Save validates c and atomically writes it to path with mode 0600. It omits the secrets that cluster.secrets_directory holds.
+func (c *Config) Save(path string) error {
+	saved := *c
+	for _, secret := range saved.listSecrets() {
+		if directory := c.getSecretsDirectory(path); directory != "" {
+			if stored, _ := readSecret(directory, secret.key); stored == normalizeSecret(*secret.value) {
+				*secret.value = ""
+			}
+		}
+	}
+	document, err := toml.Marshal(saved)
+	if err := errors.Join(describeProblems("", nil, c.findProblems()), err); err != nil {
 		return err
 	}
 	return datadir.WriteFile(path, append([]byte(fileHeader), document...))

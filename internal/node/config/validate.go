@@ -59,7 +59,8 @@ func (v *validator) requireSize(path string, value ByteSize, minimum, maximum By
 
 func (v *validator) requireSecret(path, value string, minLength int) {
 	v.require(len(value) >= minLength && labelPattern.MatchString(value), path,
-		"expected at least %d printable ASCII characters and no spaces; copy the value that 'tenure init' generated", minLength)
+		"expected at least %d printable ASCII characters and no spaces, as this key or as the file %s in the secrets directory; "+
+			"copy the value that 'tenure init' generated", minLength, path)
 }
 
 func (v *validator) requireName(path, value string) {
@@ -79,6 +80,7 @@ func (c *Config) findProblems() []problem {
 	cluster := c.Cluster
 	v.requireName("cluster.id", cluster.ID)
 	v.requireSecret("cluster.secret", cluster.Secret, 32)
+	v.requirePath("cluster.secrets_directory", cluster.SecretsDirectory)
 	v.require(cluster.Backend == BackendOrdered || cluster.Backend == BackendWideColumn, "cluster.backend", "%q is invalid; use %q or %q", cluster.Backend, BackendOrdered, BackendWideColumn)
 	v.require(cluster.ShardCount >= 1 && cluster.ShardCount <= MaxShardCount, "cluster.shard_count",
 		"%d is invalid; use 1 to %d", cluster.ShardCount, MaxShardCount)
@@ -171,7 +173,7 @@ func (v *validator) checkNodes(nodes []Node) {
 }
 
 func (v *validator) checkHostCounts(c *Config) {
-	minimums := map[Role]int{RoleGateway: 1, RoleMetadata: 1, RoleStorage: minStorageHosts, RoleBackend: minBackendHosts}
+	minimums := map[Role]int{RoleStorage: minStorageHosts, RoleBackend: minBackendHosts}
 	for _, role := range GetRoles() {
 		hosts := map[string]bool{}
 		for _, node := range c.GetNodes(role) {

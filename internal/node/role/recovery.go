@@ -34,7 +34,8 @@ func CompleteRecovery(environment Environment) error {
 		return fmt.Errorf("the recovery waits for the volumes of %s; start those servers, or run 'tenure recover' again with --absent",
 			identity.FormatNames(disks.SilentNames))
 	}
-	if endpoint.Runtime.Random()%uint64(1+len(environment.MetadataServers)) != 0 { // Each election deposes the previous candidate.
+	rivals, _ := environment.Roster.AddMetadataServers(environment.MetadataServers)
+	if endpoint.Runtime.Random()%uint64(1+len(rivals)) != 0 { // Each election deposes the previous candidate.
 		return errors.New("waiting for another metadata server to complete the recovery")
 	}
 	holders, err := storagerpc.FindVolumeHolders(endpoint, storageServers)

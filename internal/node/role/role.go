@@ -16,6 +16,7 @@ import (
 	"tenure/internal/cluster/identity"
 	"tenure/internal/cluster/logwitness"
 	"tenure/internal/cluster/mapstore"
+	"tenure/internal/cluster/roster"
 	"tenure/internal/cluster/witness"
 	"tenure/internal/controller"
 	controllerclient "tenure/internal/controller/client"
@@ -50,6 +51,8 @@ type Environment struct {
 	WitnessStore  witness.Store
 	// MetadataServers and StorageServers are the other nodes of the configuration.
 	MetadataServers, StorageServers []rpc.Peer
+	// Roster has the gateways and metadata servers that the configuration lacks. It may be nil.
+	Roster *roster.Client
 	// Exit ends a process that has lost its name, or was refused it (R23), or whose history was abandoned (R32). It does not block.
 	Exit func(reason error)
 	// BackendHints, GetBusyTime and MayCreateMap are used by a metadata server. See controller.Dependencies for the last two.
@@ -215,7 +218,7 @@ func startPublisher(ctx context.Context, environment Environment, watcher cluste
 ) *witness.Publisher {
 	return witness.StartPublisher(ctx, witness.PublisherDependencies{
 		Endpoint: environment.Endpoint, Watcher: watcher, Client: environment.BackendClient, RepairDelay: options.Controller.RepairDelay,
-		MetadataServers: environment.MetadataServers, StorageServers: environment.StorageServers, Exit: environment.Exit,
+		MetadataServers: environment.MetadataServers, StorageServers: environment.StorageServers, Roster: environment.Roster, Exit: environment.Exit,
 		GetIncarnation: func() clustermap.IncarnationID {
 			if started := server.Load(); started != nil {
 				return started.GetReport().Incarnation

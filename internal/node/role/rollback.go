@@ -10,7 +10,7 @@ import (
 func NewHistoryCheck(environment Environment, options Options) *witness.Check {
 	return &witness.Check{
 		Endpoint: environment.Endpoint, Client: environment.BackendClient, Name: environment.Node.Name, RepairDelay: options.Controller.RepairDelay,
-		MetadataServers: environment.MetadataServers, StorageServers: environment.StorageServers, BaseMap: options.Watcher.BaseMap,
+		MetadataServers: environment.MetadataServers, StorageServers: environment.StorageServers, Roster: environment.Roster, BaseMap: options.Watcher.BaseMap,
 	}
 }
 

@@ -17,6 +17,9 @@ import (
 // UserName is the user of HTTP basic authentication.
 const UserName = "admin"
 
+// StatusPath serves the status as JSON.
+const StatusPath = "/status.json"
+
 // Endpoints describes what one node serves.
 type Endpoints struct {
 	// CheckReadiness returns nil if the node can do its job, or else the reason. It must not block.
@@ -25,7 +28,7 @@ type Endpoints struct {
 	RecordPoll func(clientIP string, isReady bool)
 	// Collect adds the node's current metrics to its argument.
 	Collect func(*Sample)
-	// StatusPage, if set, is served at / behind Password.
+	// StatusPage, if set, is served at / and StatusPath behind Password.
 	StatusPage http.Handler
 	// Pprof serves /debug/pprof/ behind Password.
 	Pprof    bool
@@ -58,6 +61,7 @@ func NewHandler(endpoints Endpoints) http.Handler {
 	})
 	if endpoints.StatusPage != nil {
 		mux.Handle("GET /{$}", requirePassword(endpoints.Password, endpoints.StatusPage))
+		mux.Handle("GET "+StatusPath, requirePassword(endpoints.Password, endpoints.StatusPage))
 	}
 	if endpoints.Pprof {
 		for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
