@@ -26,7 +26,7 @@ then exits. SIGINT exits without a handover. SIGHUP makes a gateway reload its
 certificate and reopen its access log, and has no effect on other roles.`,
 		Args: cobra.NoArgs,
 	}
-	flags := &roleFlags{role: role, source: addSourceFlags(command, !role.IsStateful())}
+	flags := &roleFlags{role: role, source: newConfigFlags(command, !role.IsStateful())}
 	flags.getName = addEnvironmentFlag(command.Flags(), "name", "`name` of the node")
 	if !role.IsStateful() {
 		command.Use, command.Long = string(role)+" {--name NAME | --advertise-address HOST}", command.Long+joinedNodeHelp
@@ -55,7 +55,7 @@ certificate and reopen its access log, and has no effect on other roles.`,
 
 type roleFlags struct {
 	role    config.Role
-	source  *sourceFlags
+	source  *configFlags
 	getName func() string
 	// buildJoinedNode is nil for a role that needs a [[node]] table.
 	buildJoinedNode func(name string) (*config.Node, error)

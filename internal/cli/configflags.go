@@ -39,16 +39,16 @@ func addOptionalConfigFlag(command *cobra.Command) (getPath func() string) {
 	return func() string { return cmp.Or(*path, os.Getenv("TENURE_CONFIG")) }
 }
 
-// sourceFlags selects a configuration file, or the nodes that supply one.
-type sourceFlags struct {
+// configFlags selects a configuration file, or the nodes that supply one.
+type configFlags struct {
 	getPath, getSecretsDirectory, getClusterID func() string
 	// joinAddresses is nil for a command that always reads a file.
 	joinAddresses *[]string
 }
 
-func addSourceFlags(command *cobra.Command, mayJoin bool) *sourceFlags {
+func newConfigFlags(command *cobra.Command, mayJoin bool) *configFlags {
 	flags := command.PersistentFlags()
-	source := &sourceFlags{getPath: addOptionalConfigFlag(command), getClusterID: func() string { return "" }}
+	source := &configFlags{getPath: addOptionalConfigFlag(command), getClusterID: func() string { return "" }}
 	source.getSecretsDirectory = addEnvironmentFlag(flags, "secrets-directory", "`directory` with a file for each secret, in place of cluster.secrets_directory")
 	if mayJoin {
 		source.joinAddresses = flags.StringSlice("join", nil, "get the configuration from a running node at one of these `addresses` [$TENURE_JOIN]")
@@ -57,7 +57,7 @@ func addSourceFlags(command *cobra.Command, mayJoin bool) *sourceFlags {
 	return source
 }
 
-func (f *sourceFlags) listJoinAddresses() []string {
+func (f *configFlags) listJoinAddresses() []string {
 	if f.joinAddresses == nil {
 		return nil
 	} else if len(*f.joinAddresses) > 0 {
@@ -66,7 +66,7 @@ func (f *sourceFlags) listJoinAddresses() []string {
 	return strings.Fields(strings.ReplaceAll(os.Getenv("TENURE_JOIN"), ",", " "))
 }
 
-func (f *sourceFlags) getSource() config.Source {
+func (f *configFlags) getSource() config.Source {
 	source := config.Source{Path: f.getPath(), SecretsDirectory: f.getSecretsDirectory(), ClusterID: f.getClusterID()}
 	if len(f.listJoinAddresses()) == 0 {
 		source.Path = cmp.Or(source.Path, defaultDirectory)
@@ -74,9 +74,9 @@ func (f *sourceFlags) getSource() config.Source {
 	return source
 }
 
-// addConfigFlag adds the sourceFlags to command and its subcommands, and returns a function that loads the selected configuration.
+// addConfigFlag adds the configFlags to command and its subcommands, and returns a function that loads the selected configuration.
 func addConfigFlag(command *cobra.Command) func() (*config.Config, error) {
-	flags := addSourceFlags(command, true)
+	flags := newConfigFlags(command, true)
 	return func() (settings *config.Config, err error) {
 		if addresses := flags.listJoinAddresses(); len(addresses) > 0 {
 			settings, err = join.LoadConfig(command.Context(), flags.getSource(), addresses)
