@@ -213,6 +213,23 @@ func TestSlowBackendSealsNobody(t *testing.T) {
 	}
 }
 
+// Large batches have a connection of their own, so a slow link delays them and no list (bug 790).
+func TestMemberWhosePutsAloneAreSlowKeepsItsLeaseLonger(t *testing.T) {
+	t.Parallel()
+	for putDuration, expectedSealCount := range map[time.Duration]int{2500 * time.Millisecond: 0, 4 * time.Second: 1} {
+		runCluster(t, getDefaultShape(), func(c *cluster) {
+			victim, end := c.metadata[c.findMember(false)], c.Now()+putDuration
+			c.backend.SetCallObserver(func(call backendmodel.Call) {
+				if call.Process == victim.Process && call.Operation == backendmodel.OperationPut && c.Now() < end {
+					call.Process.Sleep(end - c.Now())
+				}
+			})
+			c.Sleep(2 * putDuration)
+			require.Equal(t, expectedSealCount, c.countSeals(), "putDuration=%s", putDuration)
+		})
+	}
+}
+
 func TestStarvedControllerSealsNoOtherMember(t *testing.T) {
 	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {

@@ -130,7 +130,9 @@ func (f *fixture) runScenario(next scenario, verifier *verify.Verifier) time.Dur
 	f.requireService()
 	f.mayExit.Clear()
 	result := f.probers[0].takeResult()
-	f.t.Logf("    duration=%v longest_request=%v sdk_retries=%d", time.Since(start).Round(time.Millisecond), result.longestRequest.Round(time.Millisecond), result.retryCount)
+	f.t.Logf("    duration=%v longest_request=%v longest_service_wait=%v sdk_retries=%d", time.Since(start).Round(time.Millisecond),
+		result.longestRequest.Round(time.Millisecond), f.longestServiceWait.Round(time.Millisecond), result.retryCount)
+	f.longestServiceWait = 0
 	require.NoError(f.t, result.err, description)
 	assert.LessOrEqual(f.t, result.longestRequest, maxOutage, description)
 	if next.isPlanned {

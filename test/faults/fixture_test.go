@@ -58,6 +58,8 @@ type fixture struct {
 	skipReason error
 	// safeStopCount counts the calls of stopSafeNodes that found a node to stop.
 	safeStopCount int
+	// longestServiceWait is the longest call of requireService in the current scenario.
+	longestServiceWait time.Duration
 }
 
 func startFixture(t *testing.T, seed uint64, directory string, edits ...func(*config.Config)) *fixture {
@@ -160,7 +162,9 @@ func (f *fixture) sleepUpTo(limit time.Duration) {
 // they undo a fault, so the cluster has to recover without the failed part.
 func (f *fixture) requireService() {
 	for _, p := range f.probers {
+		start := time.Now()
 		require.NoError(f.t, p.waitForService(maxOutage), "through %s", p.gatewayName)
+		f.longestServiceWait = max(f.longestServiceWait, time.Since(start))
 	}
 }
 

@@ -4,8 +4,8 @@
 // fastest, and to the third after a failure, or after a short delay on rpc's budget of hedges. A late
 // reply causes no resend, and a failed replica is asked again until the call's timeout.
 //
-// Leases depend on log puts, fence gets and maps, so those use rpc.LaneLiveness, or
-// rpc.LaneInteractive for a large put. Neither lane carries any call for the index.
+// Leases depend on log puts, fence gets and maps, so those use rpc.LaneLiveness. A log batch of more than one packet
+// uses rpc.LaneCommit, and another large put rpc.LaneInteractive. None of these lanes carries any call for the index.
 package client
 
 import (
@@ -122,12 +122,7 @@ func (c *Client) Put(partition backend.Partition, key string, value []byte) erro
 	}
 	c.putCount.Add(1)
 	c.putBytes.Add(int64(len(value)))
-	lane := rpc.LaneLiveness
-	if partition.Class == backend.ClassIndex {
-		lane = rpc.LaneBackground
-	} else if len(value) > maxLivenessBytes {
-		lane = rpc.LaneInteractive
-	}
+	lane := selectWriteLane(partition, len(value))
 	request := &backendrpc.PutRequest{
 		Entry:      backendrpc.Entry{Key: encodedKey, Stamp: backendrpc.Stamp{Checksum: backendrpc.ComputeChecksum(value)}},
 		Attachment: rpc.Attachment{Data: buffer.Wrap(value)},
@@ -135,8 +130,21 @@ func (c *Client) Put(partition backend.Partition, key string, value []byte) erro
 	return c.writeVersion(&request.Entry.Stamp.Version, false, &quorumCall[backendrpc.PutRequest, backendrpc.WriteReply]{
 		method: backendrpc.Put, lane: lane, group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
 		verifiedBootIDs: &request.VerifiedBootIDs, getOrigin: getWriteOrigin, initialCount: backendrpc.ReplicaCount,
-		isBulky: partition.Class == backend.ClassIndex || partition.Class == backend.ClassLog && len(value) > maxPacketBytes,
+		isBulky: lane == rpc.LaneBackground || lane == rpc.LaneCommit,
 	})
+}
+
+func selectWriteLane(partition backend.Partition, valueBytes int) rpc.Lane {
+	switch {
+	case partition.Class == backend.ClassIndex:
+		return rpc.LaneBackground
+	case partition.Class == backend.ClassLog && valueBytes > maxPacketBytes:
+		return rpc.LaneCommit
+	case valueBytes > maxLivenessBytes:
+		return rpc.LaneInteractive
+	default:
+		return rpc.LaneLiveness
+	}
 }
 
 // Delete implements backend.Backend.

@@ -45,7 +45,11 @@ func (t *Table) RecordList(now time.Duration, record *Record, sequence uint64, e
 	// A backend that is slow for this process delays the member's renewals and probe answers too.
 	backendDelay := max(0, lease.listDuration-tick/4)
 	if err == nil && lease.isListed {
-		lease.age += min(now-lease.listedAt-backendDelay, 2*tick)
+		elapsed := min(now-lease.listedAt-backendDelay, 2*tick)
+		if lease.age >= t.getAgeOfTicks(suspicionTickCount) && record.probes.activeAt > lease.listedAt {
+			elapsed /= 2 // The member runs, and its small calls reach the backend, so a large batch may be crossing a slow link.
+		}
+		lease.age += elapsed
 	}
 	if err == nil {
 		t.applyListToSilence(now, record, sequence > lease.sequence)

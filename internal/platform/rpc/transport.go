@@ -34,9 +34,13 @@ const (
 	LaneData                    // Object bodies that a client waits for.
 	LaneBackground              // Merges, repair and catch-up.
 	LaneBatched                 // Small calls at a high rate, which may wait for one round trip to share a write.
-	LaneLiveness                // Small calls on which leases and failure detection depend. Both ends handle them before other input.
+	LaneLiveness                // Small calls on which leases and failure detection depend.
+	LaneCommit                  // Log batches of more than one packet, which would delay the calls of LaneLiveness on a slow link.
 	LaneCount
 )
+
+// IsUrgent reports whether both ends handle the lane's calls before other input, and exempt them from the limits that all connections share.
+func (l Lane) IsUrgent() bool { return l == LaneLiveness || l == LaneCommit }
 
 // MethodID identifies a Method on the wire.
 type MethodID uint32

@@ -104,7 +104,7 @@ func (c *clientConnection) startCall(call *rpc.Call) (open bool, err error) {
 		c.timerTime = wakeTime
 		c.timer.Reset(wakeTime - now)
 	}
-	if c.isFullLocked(c.peer.lane == rpc.LaneLiveness) {
+	if c.isFullLocked(c.peer.lane.IsUrgent()) {
 		return true, rpc.ErrOverloaded
 	}
 	started := pendingCall{id: c.pending.getNextID(), startTime: now, deadline: deadline, sentDeadline: deadline, method: call.Method, done: call.Done}
@@ -187,7 +187,7 @@ func (*clientConnection) allocateAttachment(size int) *buffer.Buffer { return bu
 func (c *clientConnection) dialPeer() (net.Conn, error) {
 	transport := c.transport
 	for attempt, timeout := 1, transport.options.DialTimeout; ; attempt, timeout = attempt+1, 2*timeout {
-		if c.peer.lane != rpc.LaneLiveness {
+		if !c.peer.lane.IsUrgent() {
 			_ = transport.dialLimiter.Wait(transport.ctx) // If ctx is canceled, the dial fails.
 		}
 		dialed, err := transport.dialOnce(c.peer.target.Address, timeout)

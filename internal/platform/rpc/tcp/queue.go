@@ -69,15 +69,15 @@ type sendQueue struct {
 	// socket is nil until the connection is established, and destination until it is authenticated.
 	socket      *eventloop.Connection
 	destination *stream
-	// isUrgent is set once the connection is known to carry rpc.LaneLiveness.
+	// isUrgent is set once the connection is known to carry an urgent lane.
 	isUrgent bool
 }
 
-// isFullLocked reports whether the connection must refuse a new call. The total limit does not apply if isLiveness is set.
-func (q *sendQueue) isFullLocked(isLiveness bool) bool {
+// isFullLocked reports whether the connection must refuse a new call. The total limit does not apply if isUrgent is set.
+func (q *sendQueue) isFullLocked(isUrgent bool) bool {
 	options := &q.transport.options
 	return q.queuedBytes >= options.MaxQueuedBytes ||
-		q.queuedBytes >= smallQueueBytes && !isLiveness && q.transport.queuedBytes.Load() >= options.MaxTotalQueuedBytes
+		q.queuedBytes >= smallQueueBytes && !isUrgent && q.transport.queuedBytes.Load() >= options.MaxTotalQueuedBytes
 }
 
 // enqueueLocked encodes one frame. The queue must not be closed.

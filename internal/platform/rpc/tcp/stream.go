@@ -65,13 +65,13 @@ func (t *Transport) openStream(socket *eventloop.Connection, local side, expecte
 func (q *sendQueue) configureLane(lane rpc.Lane) error {
 	timeout := q.transport.options.AcknowledgementTimeout
 	switch {
-	case lane == rpc.LaneLiveness:
+	case lane.IsUrgent():
 		q.socket.SetUrgent()
 	case isBulkLane(lane):
 		timeout *= bulkTimeoutFactor
 	}
 	q.mutex.Lock()
-	q.isUrgent = lane == rpc.LaneLiveness
+	q.isUrgent = lane.IsUrgent()
 	q.mutex.Unlock()
 	return q.socket.SetAcknowledgementTimeout(timeout)
 }

@@ -58,7 +58,7 @@ type Options struct {
 	// DialTimeout limits the first attempt at a TCP handshake. It is short so that a new attempt replaces
 	// the kernel's exponential SYN back-off. While calls wait, two more attempts get twice and four times as long.
 	DialTimeout time.Duration
-	// DialInterval is the average time between two dials beyond a burst of dialBurstCount, other than those of rpc.LaneLiveness.
+	// DialInterval is the average time between two dials beyond a burst of dialBurstCount, other than those of urgent lanes.
 	DialInterval time.Duration
 	// AcknowledgementTimeout closes a connection whose data the peer's kernel has not accepted for this long, so
 	// that a link that heals does not wait for the exponential back-off of retransmissions.
