@@ -174,7 +174,7 @@ func (c *Controller) findTermMap() *clustermap.Map {
 func (c *Controller) notifyObservation() {
 	c.wakeElection.Notify()
 	if term := c.term.Load(); term != nil {
-		term.wake.Notify()
+		term.queue.WakePublisher()
 	}
 }
 

@@ -5,23 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/controller/submission"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/object"
 	"tenure/internal/platform/sched"
 )
 
-const (
-	maxQueuedTransitions = 8192
-	// minCommitInterval lets transitions accumulate, since every process pays for every map.
-	minCommitInterval = 10 * time.Millisecond
-)
+// minCommitInterval lets transitions accumulate, since every process pays for every map.
+const minCommitInterval = 10 * time.Millisecond
 
 // Reasons for the end of a term.
 var (
@@ -29,14 +26,7 @@ var (
 	errSelfFenced = errors.New("its incarnation was fenced")
 )
 
-type transition = func(*clustermap.Draft)
-
-type submission struct {
-	transition func(*clustermap.Draft)
-	done       sched.Signal
-	published  *clustermap.Map
-	err        error
-}
+type transition = submission.Transition
 
 // mapPublisher is the part of a term that its managers use to read and change the map.
 type mapPublisher interface {
@@ -58,7 +48,7 @@ type term struct {
 	writer       *mapstore.Writer
 	self         clustermap.IncarnationID
 	published    atomic.Pointer[clustermap.Map]
-	wake         sched.Signal
+	queue        *submission.Queue
 	committed    sched.Condition
 
 	gateways  *gatewayTable
@@ -70,17 +60,13 @@ type term struct {
 	clusterTimeAt time.Duration
 	// plannedAt is the version of the last map that began the term, applied a plan or changed the storage state (R37). Only the commit goroutine uses it.
 	plannedAt clustermap.Version
-
-	mutex sync.Mutex
-	queue []*submission
-	ended bool
 }
 
 func newTerm(dependencies Dependencies, options *Options, detector *detector, counters *counters, writer *mapstore.Writer, self clustermap.IncarnationID) *term {
 	endpoint, runtime := dependencies.Endpoint, dependencies.Endpoint.Runtime
 	t := &term{
 		dependencies: dependencies, runtime: runtime, options: options, detector: detector, counters: counters, writer: writer, self: self,
-		clusterTimeAt: runtime.Now(), wake: runtime.NewSignal(), gateways: newGatewayTable(runtime, options),
+		clusterTimeAt: runtime.Now(), queue: submission.NewQueue(runtime), gateways: newGatewayTable(runtime, options),
 	}
 	t.ownership = &ownershipManager{
 		maps: t, endpoint: endpoint, runtime: runtime, backend: dependencies.Backend, options: options, logger: dependencies.Logger,
@@ -136,7 +122,7 @@ func (t *term) runUntilEnd(parent context.Context) error {
 			err = t.commitRound()
 		}
 	}
-	t.finishSubmissions(t.takeQueue(true), controllerrpc.ErrNotController)
+	t.queue.End(controllerrpc.ErrNotController)
 	return err
 }
 
@@ -146,19 +132,7 @@ func (t *term) startPeriodicWork(ctx context.Context) {
 	(&weightManager{maps: t, endpoint: t.dependencies.Endpoint, options: t.options}).startPolls(ctx)
 }
 
-func (t *term) hasEnded() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.ended
-}
-
-func (t *term) takeQueue(end bool) []*submission {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	queue := t.queue
-	t.queue, t.ended = nil, end
-	return queue
-}
+func (t *term) hasEnded() bool { return t.queue.HasEnded() }
 
 // commitRound commits one map if any is needed, and then waits for more work.
 func (t *term) commitRound() error {
@@ -170,11 +144,8 @@ func (t *term) commitRound() error {
 	}
 	draft := clustermap.NewDraft(t.getMap())
 	timeAdvanced := t.advanceClusterTime(draft, t.options.ClusterTimeStep)
-	submissions := t.takeQueue(false)
-	t.followClusterVersion(draft)
-	for _, submitted := range submissions {
-		submitted.transition(draft)
-	}
+	submissions := t.queue.TakeBatch()
+	submissions.ApplyTransitions(draft)
 	resignation := t.ownership.reconcileOwnership(draft)
 	var err error
 	// A submission is committed even if it changes nothing, which proves that it read the newest map.
@@ -186,12 +157,12 @@ func (t *term) commitRound() error {
 	case errors.Is(err, mapstore.ErrUndecodable):
 		// Nothing was proposed, so the term continues, and the other submitters succeed in a later round.
 		t.dependencies.Logger.Error("discarding the next cluster map", "error", err)
-		t.finishSubmissions(submissions, fmt.Errorf("%w: %w", object.ErrUnavailable, err))
+		submissions.Finish(nil, fmt.Errorf("%w: %w", object.ErrUnavailable, err))
 	case err != nil:
-		t.finishSubmissions(submissions, controllerrpc.ErrNotController)
+		submissions.Finish(nil, controllerrpc.ErrNotController)
 		return errors.Join(err, resignation)
 	default:
-		if t.finishSubmissions(submissions, nil); resignation != nil {
+		if submissions.Finish(t.getMap(), nil); resignation != nil {
 			return resignation
 		}
 	}
@@ -208,16 +179,7 @@ func (t *term) waitForNextRound(hasCommitted bool) {
 	if remaining := t.ownership.assignAt - t.runtime.Now(); remaining > -minCommitInterval*2 {
 		timeout = min(timeout, max(remaining, minCommitInterval))
 	}
-	t.wake.Wait(timeout)
-}
-
-func (t *term) finishSubmissions(submissions []*submission, err error) {
-	for _, submitted := range submissions {
-		if submitted.err = err; err == nil {
-			submitted.published = t.getMap()
-		}
-		submitted.done.Notify()
-	}
+	t.queue.WaitForWork(timeout)
 }
 
 // advanceClusterTime adds the elapsed local time once it amounts to minElapsed. It
@@ -263,26 +225,7 @@ func (t *term) commitDraft(draft *clustermap.Draft) error {
 }
 
 func (t *term) submitTransition(transition func(*clustermap.Draft)) (*clustermap.Map, error) {
-	submitted := &submission{transition: transition, done: t.runtime.NewSignal()}
-	if err := t.enqueueSubmission(submitted); err != nil {
-		return nil, err
-	}
-	submitted.done.Wait(sched.Forever)
-	return submitted.published, submitted.err
-}
-
-func (t *term) enqueueSubmission(submitted *submission) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.ended {
-		return controllerrpc.ErrNotController
-	}
-	if len(t.queue) >= maxQueuedTransitions {
-		return fmt.Errorf("%w: %d transitions wait for the controller", object.ErrUnavailable, len(t.queue))
-	}
-	t.queue = append(t.queue, submitted)
-	t.wake.Notify()
-	return nil
+	return t.queue.Submit(transition)
 }
 
 // submitUntilEnd is for transitions that must not be dropped while the term lasts.

@@ -27,7 +27,9 @@ func ServeArbiter(endpoint rpc.Endpoint) *Arbiter {
 		respond(request, nil)
 	})
 	ProbeNode.HandleInline(endpoint, func(probe *NodeProbe, respond func(*NodeProbeReply, error)) {
-		sendReply := func(isSilent bool) { respond(&NodeProbeReply{IsAnswered: !isSilent, GatewayAge: a.GetGatewayAge()}, nil) }
+		sendReply := func(isSilent bool) {
+			respond(&NodeProbeReply{IsAnswered: !isSilent, GatewayAge: a.GetGatewayAge()}, nil)
+		}
 		if probe.ProbesHost {
 			endpoint.Transport.ProbeHost(probe.Node.GetPeer(), probe.Timeout, sendReply)
 			return

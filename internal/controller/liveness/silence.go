@@ -47,7 +47,9 @@ type silenceEvidence struct {
 	grewAt time.Duration
 }
 
-func (e silenceEvidence) isActive() bool { return e.phase >= silenceVoting && e.phase != silenceRefuted }
+func (e silenceEvidence) isActive() bool {
+	return e.phase >= silenceVoting && e.phase != silenceRefuted
+}
 
 // GetSilenceTimeout returns for how long an arbiter waits for a silent member.
 func (t Timing) GetSilenceTimeout() time.Duration { return 4 * t.GetStep() }

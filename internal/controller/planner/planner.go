@@ -14,6 +14,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/controller/submission"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -70,7 +71,7 @@ type Dependencies struct {
 func Start(ctx context.Context, dependencies Dependencies, options *Options) *Planner {
 	runtime := dependencies.Endpoint.Runtime
 	s := &Planner{
-		submitter: &submitter{runtime: runtime, dependencies: &dependencies, wake: runtime.NewSignal()},
+		submitter: &submitter{runtime: runtime, dependencies: &dependencies, queue: submission.NewQueue(runtime)},
 		maps:      dependencies.Watcher, endpoint: dependencies.Endpoint, runtime: runtime, options: options, logger: dependencies.Logger,
 		wakeRound: runtime.NewSignal(), servers: map[string]*serverState{}, isCongested: dependencies.IsCongested,
 	}
