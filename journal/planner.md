@@ -79,9 +79,11 @@ The first version took 366 s on a busy machine, nearly all of it in copies of th
 
 The second row's last two changes had been 18 and 8 GB of 41 GB allocated, and also serve real processes.
 
+A cold start assigned all shards to the members that joined within 250 ms, which were 6 of 150. Each admission now extends that delay by 31 ms for each member so far, up to two leases.
+Waiting for the configured number of servers would delay every start at which one is down.
+
 ## Left open
 
-- A cold start assigns all shards to the members that join within 250 ms, which were 6 of 150.
 - Each flush stores all usage rows of its shard, which is the likely cause of the 0.5 MB/s that an idle owner with 25 shards and 20,000 volumes sends.
 - Each plan makes every metadata server read the backend.
 - Near a quota, each owner may still report every 5 ms. That now reaches the planner.

@@ -23,7 +23,7 @@ type Options struct {
 	DayLength time.Duration
 	// LeaseDuration is how long a member's log may stop growing before the member is sealed. P5 needs at most 3 s.
 	LeaseDuration time.Duration
-	// StartupDelay is how long shards stay unassigned after a cold start, so that all servers can join first.
+	// StartupDelay is the least time for which shards stay unassigned after a cold start, so that all servers can join first.
 	StartupDelay time.Duration
 	// MaxConcurrentMoves limits the shards that are paused at once by rebalance and drain.
 	MaxConcurrentMoves int

@@ -18,6 +18,13 @@ import (
 	"tenure/internal/platform/sched"
 )
 
+const (
+	// membersPerStartupDelay is the size of a cluster whose cold start ends Options.StartupDelay after its last admission.
+	membersPerStartupDelay = 8
+	// maxStartupLeaseCount limits a cold start, in lease durations, so that a restart of all metadata servers stays within P5.
+	maxStartupLeaseCount = 2
+)
+
 // ownershipManager admits and seals members, and executes the transitions of liveness.Plan.
 type ownershipManager struct {
 	maps     mapPublisher
@@ -115,7 +122,17 @@ func (o *ownershipManager) admitMember(draft *clustermap.Draft, node clustermap.
 		}
 	}
 	draft.AddMember(node, incarnation)
+	o.extendStartupDelay(len(draft.Members))
 	o.logger.Info("admitting a metadata server", "name", node.Name, "incarnation", incarnation)
+}
+
+// extendStartupDelay follows an admission. During a cold start it waits for the next one, and for longer
+// in a larger cluster, whose processes start further apart. A shard that is assigned too early costs two more maps and a flush.
+func (o *ownershipManager) extendStartupDelay(memberCount int) {
+	if now := o.runtime.Now(); now < o.assignAt {
+		pause := o.options.StartupDelay * time.Duration(memberCount) / membersPerStartupDelay
+		o.assignAt = max(o.assignAt, min(now+pause, o.startedAt+maxStartupLeaseCount*o.options.LeaseDuration))
+	}
 }
 
 // startSeal seals member in the background (R9). Once begun, it is retried until the term ends.

@@ -40,6 +40,20 @@ func TestRestartOfAllServersIsNoTakeoverWhicheverCandidateWins(t *testing.T) {
 	}
 }
 
+func TestColdStartAssignsShardsOnceItsServersHaveJoined(t *testing.T) {
+	t.Parallel()
+	runEmptyCluster(t, 0, func(c *cluster) {
+		const metadataCount, startInterval = 40, 40 * time.Millisecond
+		c.options.ShardCount = 4 * metadataCount
+		for index := range metadataCount {
+			c.startMetadata(fmt.Sprint("metadata-", index))
+			c.Sleep(startInterval)
+		}
+		c.waitForMap(2*c.options.LeaseDuration, "the assignment", func(current *clustermap.Map) bool { return current.Shards[0].Owner != 0 })
+		require.Len(t, c.getMap().CountShards(), metadataCount)
+	})
+}
+
 // The holder's address reaches the sender itself, whose file now has another spelling of it.
 func TestProcessIsNoDuplicateOfItself(t *testing.T) {
 	t.Parallel()
