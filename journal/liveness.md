@@ -28,8 +28,7 @@ Two new tests draw lasting partitions. In 150 seeds each, the side with the gate
 **Left as it was.** `hasOtherRecentlySlowMember` still stops a series of handovers between slow controllers. The transport's health, the backend's heartbeats, the breaker and the planner's view of storage servers stay separate:
 they answer how to route, who has caught up, whether to give up one's own lease, and where to put data. The table reads the first of them.
 
-**One outage remains by a test's demand.** If the only member accepts no calls, and a restarted server has direct links only to the half of the arbiters that gateways do not ping, that server does not campaign.
-`TestServerThatMostStorageServersCannotCallDeposesNoController` requires that. Pinging all arbiters would end it, and can no longer cause the mutual seals that the test was written against.
+One outage remained, as [bug 740](bugs/bug-740-half-of-the-arbiters.md).
 
 ## Roles
 

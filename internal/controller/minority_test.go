@@ -13,7 +13,6 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller"
 	"tenure/internal/object"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/backendmodel"
 	"tenure/internal/simulation/simulator"
@@ -124,38 +123,35 @@ func TestRestartedServerReplacesAnOnlyMemberThatAcceptsNoCalls(t *testing.T) {
 	}
 }
 
-// Each fault lets the restarted server call some storage servers that cannot call the controller. If that sufficed, the two would seal each other in turn.
-func TestServerThatMostStorageServersCannotCallDeposesNoController(t *testing.T) {
+// The restarted server can call the storage servers, which cannot call the controller. If that sufficed, the two would seal each other in turn.
+func TestServerThatAcceptsNoCallsDeposesNoController(t *testing.T) {
 	t.Parallel()
-	faults := map[string]func(*cluster){
-		"it accepts no calls":          func(c *cluster) { c.BlockLink(simulator.AnyCaller, "metadata-1") },
-		"it has links to half of them": func(c *cluster) { c.cutLinks("metadata-1", "storage-0", "storage-1") },
-	}
-	for name, injectFault := range faults {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, shape{metadataCount: 2, storageCount: 4, gatewayCount: 2}, func(c *cluster) {
-				leaveOnlyMemberThatAcceptsNoCalls(c)
-				injectFault(c)
-				c.startMetadata("metadata-1")
-				requireStableController(c)
-			})
-		})
-	}
-}
-
-// Gateways ping only the first half of the arbiters, so the restarted server cannot tell that a gateway reaches its half.
-func TestRestartedServerWithLinksToHalfOfTheStorageServersEndsAnOutage(t *testing.T) {
-	t.Parallel()
-	var violation error
 	runCluster(t, shape{metadataCount: 2, storageCount: 4, gatewayCount: 2}, func(c *cluster) {
 		leaveOnlyMemberThatAcceptsNoCalls(c)
-		c.cutLinks("metadata-1", "storage-0", "storage-1")
+		c.BlockLink(simulator.AnyCaller, "metadata-1")
 		c.startMetadata("metadata-1")
-		if !c.WaitUntil(partitionLimit, startWrites(c)) {
-			violation = fmt.Errorf("some keys are unavailable %s after the start of metadata-1", partitionLimit)
-		}
+		requireStableController(c)
 	})
-	knownissue.Check(t, 740, violation)
+}
+
+// The restarted server is better connected than the controller, whichever half it has (bug 740). It must replace that one exactly once.
+func TestRestartedServerWithLinksToHalfOfTheStorageServersEndsAnOutage(t *testing.T) {
+	t.Parallel()
+	for _, cutServers := range [][]string{{"storage-0", "storage-1"}, {"storage-2", "storage-3"}} {
+		runCluster(t, shape{metadataCount: 2, storageCount: 4, gatewayCount: 2}, func(c *cluster) {
+			leaveOnlyMemberThatAcceptsNoCalls(c)
+			c.cutLinks("metadata-1", cutServers...)
+			countElections := func() int {
+				return c.sumStatistics(func(statistics controller.Statistics) uint64 { return statistics.ElectionCount })
+			}
+			c.startMetadata("metadata-1")
+			expectedElectionCount, expectedSealCount := countElections()+1, c.countSeals()+1
+			require.Less(t, measureRecovery(c), partitionLimit)
+			requireStableController(c)
+			require.Equal(t, expectedElectionCount, countElections())
+			require.Equal(t, expectedSealCount, c.countSeals())
+		})
+	}
 }
 
 // Each side has a gateway that reports the other side's metadata server as unreachable.

@@ -11,7 +11,7 @@ import (
 )
 
 // runArbiterPings shows the arbiters that a gateway reaches them, while it has an unreachable member or the controller has a deficit.
-// It pings half of their number, which intersects every majority, and prefers those that it reaches. It returns once ctx is canceled.
+// It pings all that it reaches, since a candidate may have links to any of them (bug 740). It returns once ctx is canceled.
 func (c *Client) runArbiterPings(ctx context.Context, hasUnreachableMember *atomic.Bool) {
 	relaying := c.endpoint.WithRelays(clustermap.ListRelays(c.watcher))
 	isReachable := func(peer rpc.Peer) bool { return relaying.GetHealth(peer).IsReachable() }
@@ -21,9 +21,7 @@ func (c *Client) runArbiterPings(ctx context.Context, hasUnreachableMember *atom
 			continue
 		}
 		arbiters := controllerrpc.SelectArbiters(current, isReachable)
-		pingCount := (len(arbiters) + 1) / 2
-		arbiters = slices.DeleteFunc(arbiters, func(node clustermap.Node) bool { return !isReachable(node.GetPeer()) })
-		for _, node := range arbiters[:min(pingCount, len(arbiters))] {
+		for _, node := range slices.DeleteFunc(arbiters, func(node clustermap.Node) bool { return !isReachable(node.GetPeer()) }) {
 			controllerrpc.Ping.Send(relaying, node.GetPeer(), c.options.AttemptTimeout, &rpc.Empty{}, func(*rpc.Empty, error) {})
 		}
 	}
