@@ -3,6 +3,8 @@
 
 # after_start is a command that gets the name of each node that control_nodes has started.
 after_start=true
+# scheduling_policy is an option of chrt. The default is what nodes select if they know that they share a machine.
+scheduling_policy=--batch
 # small_cache_settings makes the space of a cache of a few hundred MiB return within seconds.
 readonly small_cache_settings="s/^volume_size = .*/volume_size = '32MiB'/; s/^grace_period = .*/grace_period = '10s'/; s/^interval = .*/interval = '2s'/"
 
@@ -18,7 +20,7 @@ list_nodes() { awk -F "'" -v prefix="^${1:-}" '/^name = / && $2 ~ prefix { print
 control_nodes() {
   local node
   for node in "${@:2}"; do
-    GOMEMLIMIT=${MEMORY_LIMIT:-1GiB} GOMAXPROCS=${MAX_PROCS:-2} taskset -c "$server_cpus" chrt --batch 0 prlimit --data="${MEMORY_CAP:-unlimited}" \
+    GOMEMLIMIT=${MEMORY_LIMIT:-1GiB} GOMAXPROCS=${MAX_PROCS:-2} taskset -c "$server_cpus" chrt "$scheduling_policy" 0 prlimit --data="${MEMORY_CAP:-unlimited}" \
       "$repository/scripts/deploy/host" --binary "${SERVER:-$tenure}" --config "$config" --run-dir "$run_directory" "$1" "$node"
     [[ $1 != start ]] || "$after_start" "$node"
   done
