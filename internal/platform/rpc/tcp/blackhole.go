@@ -41,7 +41,7 @@ func (c *clientConnection) detectBlackHole() {
 			c.fail(errBlackHole)
 		case retransmissionCount >= minRetransmissionCount && retransmissionCount > testedRetransmissionCount && transport.dialLimiter.Allow():
 			testedRetransmissionCount = retransmissionCount
-			if dialed, err := c.transport.dialOnce(c.peer.target.Address, timeout / testDialTimeoutDivisor); err == nil {
+			if dialed, err := c.transport.dialOnce(c.peer.target.Address, timeout/testDialTimeoutDivisor); err == nil {
 				_ = dialed.Close()
 				successfulDialCount++
 			} else {
