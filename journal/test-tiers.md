@@ -32,3 +32,12 @@ with `GOGC=600`, that garbage counts as live, and raises each next goal. With a 
 
 At `d982c276`, on 32 cores with warm build caches, CI took 1,474 s: 76 s for the linters and the quick tier, 818 s for the real clusters, and 580 s for the rest.
 The fault suite (767 s) and the simulation under the race detector set those times.
+
+## The memory of the simulation
+
+The tests of `internal/simulation` took 575 s on 16 cores, and about 1,000 s under the race detector, although each alone sums to under 1,000 s of CPU time. The heap grew to 17 GB, above the limit of 8 GB, so the collector ran continuously.
+
+- **A wrong guess:** leaked coroutines. They belonged to about 90 concurrent runs, since each parallel test starts one run for each core. A semaphore now allows one for each core in all, but the heap still grew.
+- **The cause:** a pooled `replyWaiter` or `inboundBatch` kept a pointer into a finished run, and the next run ended while it held that value. So every run kept earlier ones reachable. `releaseState` now empties a finished simulator, and a pooled batch forgets its owner.
+
+The live heap now stays below 3 GB without the simulation of 1,000 nodes.

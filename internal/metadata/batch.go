@@ -126,11 +126,15 @@ func (b *inboundBatch) countAnswersAndUnlock(count int) {
 	}
 }
 
+// release drops the references to the owner, which the pool would otherwise keep in memory after its incarnation has ended.
 func (b *inboundBatch) release() {
+	for _, slot := range b.slots[:len(b.message.Requests)] {
+		slot.call.owner = nil
+	}
 	if len(b.slots) > maxPooledCallCount {
 		b.slots, b.message.Requests, b.reply.Replies = append([]*batchSlot(nil), b.slots[:maxPooledCallCount]...), nil, nil
 	}
-	b.responder, b.answered = nil, nil
+	b.runtime, b.responder, b.answered = nil, nil, nil
 	batchPool.Put(b)
 }
 

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"tenure/internal/platform/sched"
@@ -89,17 +90,23 @@ type step struct {
 	callback func()
 }
 
+// runSemaphore limits concurrent runs to the number of cores. A run uses one core, so more of them would only use more memory.
+var runSemaphore = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 // Run calls main as a task and simulates until it returns. It then unwinds all
 // remaining tasks. It returns the first panic of any task, the argument of
 // Fail, or one of this package's errors. main may block through any process's
 // runtime, and may call testing.T.FailNow.
 func Run(seed uint64, options Options, main func(*Simulator)) error {
+	runSemaphore <- struct{}{}
+	defer func() { <-runSemaphore }()
 	s := &Simulator{
 		options:     options,
 		random:      rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15)),
 		faultCounts: map[string]int64{},
 		network:     network{listeners: map[string]*Process{}, blockedLinks: map[link]*blockedLink{}},
 	}
+	defer s.releaseState()
 	defer s.unwindAllTasks()
 	s.StartProcess("simulator").Go(func() {
 		main(s)

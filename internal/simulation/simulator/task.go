@@ -104,6 +104,7 @@ func (s *Simulator) unwindTasks(process *Process) {
 		s.timers.remove(&t.timeout)
 		s.currentTask = t
 		t.stop()
+		t.function = nil
 	}
 	s.currentTask, process.tasks = nil, nil
 }
@@ -118,6 +119,15 @@ func (s *Simulator) unwindAllTasks() {
 	for _, t := range s.idleTasks {
 		t.stop()
 	}
+}
+
+// releaseState drops the references to the simulated programs. A value in a global sync.Pool can refer to a process
+// of a finished run while it is used in the next one, which would keep a chain of all runs in memory.
+func (s *Simulator) releaseState() {
+	for _, process := range s.processes {
+		process.HealthTable, process.handlers, process.parkedSteps, process.openRequests = nil, nil, nil, nil
+	}
+	s.timers, s.runnable, s.idleTasks, s.network = timerHeap{}, nil, nil, network{}
 }
 
 // signal implements sched.Signal.
