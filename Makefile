@@ -22,10 +22,11 @@ CLIENT_TOOLS ?= $(CURDIR)/.tools/clients
 HTTP_CLIENT_TOOLS ?= $(CURDIR)/.tools/clients-http
 BUILD_TOOLS ?= $(CURDIR)/.tools/clients-build
 BAZEL_TOOLS ?= $(CURDIR)/.tools/clients-bazel
+HELM_TOOLS ?= $(CURDIR)/.tools/helm
 BUILD_TOOL_PATH = $(BUILD_TOOLS)/npm/bin:$(BUILD_TOOLS)/bazel/bin:$(BUILD_TOOLS)/nix/bin
 
 .PHONY: test-integration test-simulation test-clusters test-scenarios test-race-units test-race-clusters
-.PHONY: test-known-issues test-clients test-faults simulate test-mutants release test-release test-models bench build build-race test test-race lint format generate check-generated fuzz clean help
+.PHONY: test-chart test-known-issues test-clients test-faults simulate test-mutants release test-release test-models bench build build-race test test-race lint format generate check-generated fuzz clean help
 
 build: ## Build bin/tenure
 	CGO_ENABLED=0 go build -trimpath -o bin/tenure ./cmd/tenure
@@ -61,6 +62,9 @@ test-clients: $(CLIENT_TOOLS)/installed $(HTTP_CLIENT_TOOLS)/installed $(BUILD_T
 	$(CLIENT_TOOLS)/tools/bin/mypy --strict --ignore-missing-imports --cache-dir=/dev/null test/clients/testdata scripts/*.py scripts/deploy/*.py
 	PATH="$(CLIENT_TOOLS)/tools/bin:$(CLIENT_TOOLS)/aws/bin:$(HTTP_CLIENT_TOOLS)/tools/bin:$(HTTP_CLIENT_TOOLS)/gradle/bin:$(BUILD_TOOL_PATH):$$PATH:/usr/sbin" \
 		go test $(TEST_PARALLELISM) ./test/clients -count=1 -clients
+
+test-chart: $(HELM_TOOLS)/installed ## Render the Helm chart, and run its pods as processes (needs micromamba)
+	go test ./test/deploy -count=1 -helm $(HELM_TOOLS)/bin/helm
 
 test-faults: ## Run every fault scenario on each of 20 clusters of real processes, and print the count of each kind
 	go test ./test/faults -count=1 -timeout 0 -v -parallel 6 -seed-count 20
@@ -135,6 +139,10 @@ $(BAZEL_TOOLS)/installed:
 
 $(BAZEL_TOOLS)/bazel-remote:
 	CGO_ENABLED=1 GOBIN=$(BAZEL_TOOLS) go install github.com/buchgr/bazel-remote/v2@v2.6.4
+
+$(HELM_TOOLS)/installed:
+	micromamba create -y -q -p $(HELM_TOOLS) -c conda-forge kubernetes-helm=4.2.0
+	touch $@
 
 $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
