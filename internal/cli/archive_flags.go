@@ -21,7 +21,8 @@ const (
 func addArchiveFlags(command *cobra.Command, flagName string) func() (store.Location, error) {
 	var location store.Location
 	flags := command.Flags()
-	flags.StringVar(&location.URL, flagName, "", "the archive: a directory, or s3://BUCKET/PREFIX with a key in $"+archiveKeyVariable+" and $"+archiveSecretVariable)
+	flags.StringVar(&location.URL, flagName, "",
+		"the archive: a directory, or s3://BUCKET/PREFIX with a key in $"+archiveKeyVariable+" and $"+archiveSecretVariable)
 	flags.StringVar(&location.Endpoint, "endpoint", "", "URL of the archive's S3 service")
 	flags.StringVar(&location.Region, "region", "", "region of the archive's S3 service (default us-east-1)")
 	caPath := flags.String("ca-file", "", "PEM certificates with which to verify --endpoint (default: the system's)")

@@ -111,7 +111,8 @@ func printListedPoints(c adminContext, source *archiverestore.Source, points []l
 		if point.FollowsGap {
 			note = "follows a gap"
 		}
-		c.printf("%s\t%s\t%s\t%s\t%s\n", point.Time, formatByteCount(point.AddedBytes), formatBucketNames(point.Buckets), formatBucketNames(point.OmittedBuckets), note)
+		c.printf("%s\t%s\t%s\t%s\t%s\n",
+			point.Time, formatByteCount(point.AddedBytes), formatBucketNames(point.Buckets), formatBucketNames(point.OmittedBuckets), note)
 	}
 }
 

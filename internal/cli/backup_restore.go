@@ -93,7 +93,8 @@ func (r *prefixRestoreCommand) restoreObjects(ctx context.Context, c adminContex
 	if hasObjects, err := archiverestore.NewPrefixRestore(ctx, c.Client, r.source, r.point, r.options).HasObjects(ctx); err != nil {
 		return err
 	} else if !hasObjects {
-		return fmt.Errorf("bucket %q had no key that starts with %q at %s; check the prefix, or pass an earlier --at", r.options.Bucket.Name, r.options.Prefix, pointTime)
+		return fmt.Errorf("bucket %q had no key that starts with %q at %s; check the prefix, or pass an earlier --at",
+			r.options.Bucket.Name, r.options.Prefix, pointTime)
 	}
 	if current.FindBucketByName(r.options.Target) == nil {
 		if err := r.createTarget(c); err != nil {
@@ -189,6 +190,7 @@ func describeCounts(restore *archiverestore.PrefixRestore, isDryRun bool) string
 	if isDryRun {
 		format = "Would create %d, overwrite %d (%s); identical %d, different %d, failed %d"
 	}
-	return fmt.Sprintf(format, counts[archiverestore.OutcomeCreated].Load(), counts[archiverestore.OutcomeOverwritten].Load(), formatByteCount(restore.WrittenBytes.Load()),
+	return fmt.Sprintf(format, counts[archiverestore.OutcomeCreated].Load(), counts[archiverestore.OutcomeOverwritten].Load(),
+		formatByteCount(restore.WrittenBytes.Load()),
 		counts[archiverestore.OutcomeIdentical].Load(), counts[archiverestore.OutcomeDifferent].Load(), counts[archiverestore.OutcomeFailed].Load())
 }

@@ -92,10 +92,13 @@ type PrefixRestore struct {
 func NewPrefixRestore(ctx context.Context, client *admin.Client, source *Source, point *archive.Point, options PrefixOptions) *PrefixRestore {
 	gatewayOptions := gateway.GetDefaultOptions()
 	gatewayOptions.RetryWindow = client.Settings.Cluster.RetryWindow.GetValue()
-	collector.StartUploadReports(ctx, client.Endpoint, client.Watcher, client.Data.GetStreamingVolumes, collector.GetDefaultOptions(), slog.New(slog.DiscardHandler))
+	collector.StartUploadReports(ctx, client.Endpoint, client.Watcher, client.Data.GetStreamingVolumes,
+		collector.GetDefaultOptions(), slog.New(slog.DiscardHandler))
 	return &PrefixRestore{
 		source: source, point: point, options: options, caller: object.Caller{AccessKeyID: "tenure-backup-restore", IdempotencyKey: rand.Text()},
-		target:       gateway.New(gateway.Dependencies{Endpoint: client.Endpoint, Watcher: client.Watcher, Data: client.Data, Buckets: client.ControllerClient}, gatewayOptions),
+		target: gateway.New(gateway.Dependencies{
+			Endpoint: client.Endpoint, Watcher: client.Watcher, Data: client.Data, Buckets: client.ControllerClient,
+		}, gatewayOptions),
 		requestSlots: semaphore.NewWeighted(int64(options.Concurrency)), largeSlots: semaphore.NewWeighted(largeObjectConcurrency),
 	}
 }

@@ -51,7 +51,8 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 	case !isValid || moment.IsZero():
 		return time.Time{}, fmt.Errorf("%q is no time; write it like %s. A zone must be UTC or an offset such as +02:00", text, TimeExamples)
 	case moment.Sub(now) > maxClockSkew:
-		return time.Time{}, fmt.Errorf("%q is in the future: it is %s, and this machine's clock shows %s", text, moment.Format(time.RFC3339), now.Format(time.RFC3339))
+		return time.Time{}, fmt.Errorf("%q is in the future: it is %s, and this machine's clock shows %s",
+			text, moment.Format(time.RFC3339), now.Format(time.RFC3339))
 	}
 	return moment, nil
 }

@@ -50,7 +50,8 @@ func writeObjects(t testing.TB, target store.Store, round clustermap.Version) (e
 }
 
 func writePoint(t testing.TB, target store.Store, round clustermap.Version, runs []archive.Run) {
-	point := &archive.Point{Round: round, Time: 1000 * int64(round), IsConsistent: true, Shards: []archive.Shard{{Runs: runs}}, Buckets: []clustermap.BucketID{testBucketID}}
+	point := &archive.Point{Round: round, Time: 1000 * int64(round), IsConsistent: true, Shards: []archive.Shard{{Runs: runs}}}
+	point.Buckets = []clustermap.BucketID{testBucketID}
 	point.Map = clustermap.Map{Shards: make([]clustermap.Shard, 1), Buckets: []clustermap.Bucket{{ID: testBucketID, Name: "bucket"}}}
 	require.NoError(t, archive.WriteHeader(target, 11, &archive.Header{}))
 	require.NoError(t, archive.WritePoint(target, point.GetID().GetName(), 11, point))
