@@ -23,6 +23,7 @@ HTTP_CLIENT_TOOLS ?= $(CURDIR)/.tools/clients-http
 BUILD_TOOLS ?= $(CURDIR)/.tools/clients-build
 BAZEL_TOOLS ?= $(CURDIR)/.tools/clients-bazel
 HELM_TOOLS ?= $(CURDIR)/.tools/helm
+ARCHIVE_TOOLS ?= $(CURDIR)/.tools/clients-archive
 BUILD_TOOL_PATH = $(BUILD_TOOLS)/npm/bin:$(BUILD_TOOLS)/bazel/bin:$(BUILD_TOOLS)/nix/bin
 
 .PHONY: test-integration test-simulation test-clusters test-scenarios test-race-units test-race-clusters
@@ -58,9 +59,9 @@ test-race-clusters: build-race
 build-race:
 	CGO_ENABLED=1 go build -race -buildvcs=false -o bin/race/tenure ./cmd/tenure
 
-test-clients: $(CLIENT_TOOLS)/installed $(HTTP_CLIENT_TOOLS)/installed $(BUILD_TOOLS)/installed ## Run the tools of docs/clients.md (needs micromamba, cc, curl and haproxy)
+test-clients: $(CLIENT_TOOLS)/installed $(HTTP_CLIENT_TOOLS)/installed $(BUILD_TOOLS)/installed $(ARCHIVE_TOOLS)/installed ## Run the tools of docs/clients.md (needs micromamba, cc, curl and haproxy)
 	$(CLIENT_TOOLS)/tools/bin/mypy --strict --ignore-missing-imports --cache-dir=/dev/null test/clients/testdata scripts/*.py scripts/deploy/*.py
-	PATH="$(CLIENT_TOOLS)/tools/bin:$(CLIENT_TOOLS)/aws/bin:$(HTTP_CLIENT_TOOLS)/tools/bin:$(HTTP_CLIENT_TOOLS)/gradle/bin:$(BUILD_TOOL_PATH):$$PATH:/usr/sbin" \
+	PATH="$(CLIENT_TOOLS)/tools/bin:$(CLIENT_TOOLS)/aws/bin:$(HTTP_CLIENT_TOOLS)/tools/bin:$(HTTP_CLIENT_TOOLS)/gradle/bin:$(BUILD_TOOL_PATH):$(ARCHIVE_TOOLS)/bin:$$PATH:/usr/sbin" \
 		go test $(TEST_PARALLELISM) ./test/clients -count=1 -clients
 
 test-chart: $(HELM_TOOLS)/installed ## Render the Helm chart, and run its pods as processes (needs micromamba)
@@ -142,6 +143,10 @@ $(BAZEL_TOOLS)/bazel-remote:
 
 $(HELM_TOOLS)/installed:
 	micromamba create -y -q -p $(HELM_TOOLS) -c conda-forge kubernetes-helm=4.2.0
+	touch $@
+
+$(ARCHIVE_TOOLS)/installed:
+	micromamba create -y -q -p $(ARCHIVE_TOOLS) -c conda-forge minio-server=2025.01.20.14.49.07
 	touch $@
 
 $(GOLANGCI_LINT):

@@ -38,8 +38,11 @@ func restoreCluster(ctx context.Context, from *sourceFlags, settings *config.Con
 	}
 	point, startTime := restore.Point, time.Now()
 	included, omitted := archiverestore.ListBucketNames(point)
-	fmt.Fprintf(output, "Restore point %s of cluster %s. Buckets: %s. Empty, since the backup omits them: %s.\n",
-		archiverestore.FormatPointTime(point.GetID()), source.Header.ClusterID, formatBucketNames(included), formatBucketNames(omitted))
+	fmt.Fprintf(output, "Restore point %s of cluster %s. Buckets: %s.\n",
+		archiverestore.FormatPointTime(point.GetID()), source.Header.ClusterID, formatBucketNames(included))
+	if len(omitted) > 0 {
+		fmt.Fprintf(output, "The backup omits these buckets, so they will be empty: %s.\n", formatBucketNames(omitted))
+	}
 	describeProgress := func() string {
 		return fmt.Sprintf("%d of %d shards are restored; this command has copied %d objects and %s",
 			len(point.Shards)-restore.CountRemainingShards(), len(point.Shards), restore.ObjectCount.Load(), formatByteCount(restore.BodyBytes.Load()))

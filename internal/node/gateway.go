@@ -136,8 +136,8 @@ func (g *gatewayService) probeWritePath() error {
 	if g.Watcher.GetMap() == nil {
 		return explainMissingMap(g.Watcher)
 	}
-	if count := g.Watcher.GetMap().CountUnrestoredShards(); count > 0 {
-		return fmt.Errorf("the restore from an archive is incomplete: %d shards remain; if its command has stopped, repeat that", count)
+	if g.Watcher.GetMap().CountUnrestoredShards() > 0 {
+		return errors.New("it awaits the end of the restore from an archive")
 	}
 	if err := metadataclient.WaitForOwners(g.Endpoint, g.Watcher, 0, writeProbeTimeout); err != nil {
 		return fmt.Errorf("a shard is not served: %w", err)

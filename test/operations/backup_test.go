@@ -124,7 +124,7 @@ func TestBackUpAndRestore(t *testing.T) {
 			etag := sendRequest(t, administrator, buildCreateRequest()).ETag
 			runCommand(t, site.Cluster, "rule", "set", "bucket/object-", "create-only")
 			secret := readJSON[map[string]string](t, site.Cluster, "key", "create", "--id", "runner", "--write", "bucket")["secret_key"]
-			site.runProcedure("Back up", func(int) {})
+			site.runProcedure("Copy a stopped cluster", func(int) {})
 
 			require.Equal(t, http.StatusOK, createObject(t, administrator, "later"))
 			require.Equal(t, http.StatusNoContent, sendRequest(t, administrator, s3client.Request{Method: http.MethodDelete, Key: keys[0]}).Status)
@@ -134,10 +134,10 @@ func TestBackUpAndRestore(t *testing.T) {
 				require.NoError(t, os.RemoveAll(filepath.Join(site.directory, "data")))
 				require.NoError(t, os.Remove(site.ConfigPath))
 			} else { // An earlier restore has left the files that it set aside.
-				site.runProcedure("Restore", func(int) {}, 10)
+				site.runProcedure("Restore copied directories", func(int) {}, 10)
 				require.Equal(t, http.StatusOK, createObject(t, administrator, "later"))
 			}
-			site.runProcedure("Restore", func(number int) {
+			site.runProcedure("Restore copied directories", func(number int) {
 				if number == 4 && isSiteLost {
 					oldSubnet := regexp.MustCompile(`^\d+\.\d+\.\d+\.`).FindString(site.Processes[0].Address)
 					editFile(t, site.ConfigPath, strings.NewReplacer(oldSubnet, clustertest.ReserveSubnet(t)+".").Replace)
@@ -161,7 +161,7 @@ func TestBackUpAndRestore(t *testing.T) {
 
 // The steps run without `sh -e`, as in an operator's shell.
 func TestIncompleteBackupFailsAndDoesNotVerify(t *testing.T) {
-	copyScript, verifyScript := readFileStep(t, "Back up"), readBackupSteps(t, "Restore")[0][2]
+	copyScript, verifyScript := readFileStep(t, "Copy a stopped cluster"), readBackupSteps(t, "Restore copied directories")[0][2]
 	for _, isDiskPresent := range []bool{true, false} {
 		directory := t.TempDir()
 		configPath, dataRoot, disk := filepath.Join(directory, "tenure.toml"), filepath.Join(directory, "data"), filepath.Join(directory, "disk")
@@ -180,7 +180,7 @@ func TestIncompleteBackupFailsAndDoesNotVerify(t *testing.T) {
 
 // The current user stands for tenure. Only root can give the backup the user ID that tenure had on the lost machine.
 func TestRestoreOfTheFilesOnANewMachine(t *testing.T) {
-	copyScript, restoreScript := readFileStep(t, "Back up"), readFileStep(t, "Restore")
+	copyScript, restoreScript := readFileStep(t, "Copy a stopped cluster"), readFileStep(t, "Restore copied directories")
 	for _, dataDirectory := range []string{"storage-1", "."} {
 		directory := t.TempDir()
 		configPath, dataRoot, backup := filepath.Join(directory, "tenure.toml"), filepath.Join(directory, "data"), filepath.Join(directory, "backup")
@@ -219,9 +219,9 @@ func TestBackupRefusesAnUnmountedDataDirectory(t *testing.T) {
 		createDataDirectory(t, directory+"/data/backend-1")
 		emptied := filepath.Join(directory, mountPoint)
 		require.NoError(t, errors.Join(os.WriteFile(directory+"/tenure.toml", nil, 0o600), os.RemoveAll(emptied), os.Mkdir(emptied, 0o700)))
-		require.Error(t, runFileStep(t, "Back up", directory, "storage-1 backend-1"), "mountPoint=%s", mountPoint)
+		require.Error(t, runFileStep(t, "Copy a stopped cluster", directory, "storage-1 backend-1"), "mountPoint=%s", mountPoint)
 		require.NoFileExists(t, directory+"/backup/SHA256SUMS")
-		require.NoError(t, runFileStep(t, "Back up", directory, ""), "a host may have no data directory")
+		require.NoError(t, runFileStep(t, "Copy a stopped cluster", directory, ""), "a host may have no data directory")
 	}
 }
 
@@ -233,17 +233,17 @@ func TestRestoreRefusesAnUnmountedDataDirectory(t *testing.T) {
 			createDataDirectory(t, disk)
 			createDataDirectory(t, directory+"/data/backend-1")
 			require.NoError(t, errors.Join(os.WriteFile(directory+"/tenure.toml", nil, 0o600), os.Symlink(disk, link)))
-			require.NoError(t, runFileStep(t, "Back up", directory, "storage-1 backend-1"))
+			require.NoError(t, runFileStep(t, "Copy a stopped cluster", directory, "storage-1 backend-1"))
 			require.NoError(t, os.RemoveAll(disk))
 			if !isDangling {
 				require.NoError(t, errors.Join(os.Mkdir(disk, 0o700), os.WriteFile(directory+"/fstab", []byte("tmpfs "+disk+" tmpfs defaults 0 0\n"), 0o600)))
 			}
-			require.Error(t, runFileStep(t, "Restore", directory, "storage-1 backend-1"))
+			require.Error(t, runFileStep(t, "Restore copied directories", directory, "storage-1 backend-1"))
 			require.NoFileExists(t, link+"/identity.json")
 			require.NoFileExists(t, directory+"/data/backend-1/identity.json.before-restore")
 
 			require.NoError(t, errors.Join(os.MkdirAll(disk, 0o700), os.WriteFile(directory+"/fstab", nil, 0o600)))
-			require.NoError(t, runFileStep(t, "Restore", directory, "storage-1 backend-1"))
+			require.NoError(t, runFileStep(t, "Restore copied directories", directory, "storage-1 backend-1"))
 			require.FileExists(t, disk+"/identity.json")
 		})
 	}
@@ -254,9 +254,9 @@ func TestRestoreChecksTheMountPointsAboveAndBelowTheDataRoot(t *testing.T) {
 		directory := t.TempDir()
 		createDataDirectory(t, directory+"/data/storage-1")
 		require.NoError(t, os.WriteFile(directory+"/tenure.toml", nil, 0o600))
-		require.NoError(t, runFileStep(t, "Back up", directory, "storage-1"))
+		require.NoError(t, runFileStep(t, "Copy a stopped cluster", directory, "storage-1"))
 		table := "tmpfs / tmpfs defaults 0 0\ntmpfs " + directory + mountPoint + " tmpfs defaults 0 0\n/swapfile none swap sw 0 0\n"
 		require.NoError(t, errors.Join(os.RemoveAll(directory+"/data"), os.WriteFile(directory+"/fstab", []byte(table), 0o600)))
-		assert.Equal(t, isRefused, runFileStep(t, "Restore", directory, "storage-1") != nil, "mountPoint=%q", mountPoint)
+		assert.Equal(t, isRefused, runFileStep(t, "Restore copied directories", directory, "storage-1") != nil, "mountPoint=%q", mountPoint)
 	}
 }

@@ -36,6 +36,15 @@ func buildCreateRequest() s3client.Request {
 
 // writeFixture stores a killed cluster that has flushed runs, an unflushed log, sealed volumes and open ones.
 func writeFixture(t *testing.T, backend, path string) {
+	cluster := writeFixtureContent(t, backend, func(*clustertest.Cluster) {})
+	cluster.KillAll()
+	output, err := exec.Command("tar", "-C", cluster.Directory, "--sparse", "--owner=0", "--group=0", "--exclude=logs", "--exclude=cluster.json",
+		"-czf", path, ".").CombinedOutput()
+	require.NoError(t, err, string(output))
+}
+
+// writeFixtureContent starts a cluster with what requireFixtureContent expects. It calls beforeChanges once the first versions are stored.
+func writeFixtureContent(t *testing.T, backend string, beforeChanges func(*clustertest.Cluster)) *clustertest.Cluster {
 	cluster := clustertest.Start(t, localcluster.Options{Backend: backend, Gateways: 1, MetadataServers: 2, StorageServers: 3,
 		Configure: func(settings *config.Config) {
 			settings.Cluster.ShardCount, settings.Cluster.Secret = 4, "EXAMPLE-CLUSTER-SECRET-NOT-FOR-USE"
@@ -44,6 +53,7 @@ func writeFixture(t *testing.T, backend, path string) {
 	client := cluster.NewClient("bucket")
 	keys := createObjects(t, client, fixtureObjectCount)
 	writeRegistry(t, cluster)
+	beforeChanges(cluster)
 	for _, name := range []string{"metadata-1", "storage-1"} {
 		require.NoError(t, cluster.FindProcess(name).Terminate(waitTimeout))
 		cluster.Restart(cluster.FindProcess(name))
@@ -53,9 +63,7 @@ func writeFixture(t *testing.T, backend, path string) {
 	require.Equal(t, http.StatusNoContent, sendRequest(t, client, s3client.Request{Method: http.MethodDelete, Key: keys[0]}).Status)
 	etag := sendRequest(t, client, buildCreateRequest()).ETag
 	require.Equal(t, http.StatusOK, sendRequest(t, client, s3client.Request{Method: http.MethodPut, Key: "manifest", IfMatch: etag, Body: buildBody("manifest")}).Status)
-	cluster.KillAll()
-	output, err := exec.Command("tar", "-C", cluster.Directory, "--sparse", "--owner=0", "--group=0", "--exclude=logs", "--exclude=cluster.json", "-czf", path, ".").CombinedOutput()
-	require.NoError(t, err, string(output))
+	return cluster
 }
 
 // TestOpenFixtures starts clusters from the data directories that earlier versions wrote.

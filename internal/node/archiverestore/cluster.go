@@ -27,7 +27,10 @@ const (
 	// clusterShardConcurrency is the number of shards that one command restores at a time.
 	clusterShardConcurrency = 16
 	controllerTimeout       = 5 * time.Second
-	restorePointFormat      = "%016x/%d"
+	// After volumeTimeout, a restore begins without the storage servers that are missing.
+	volumeTimeout      = 20 * time.Second
+	volumePollInterval = 50 * time.Millisecond
+	restorePointFormat = "%016x/%d"
 )
 
 var errOtherCluster = errors.New("a restore needs empty data directories, and replaces 'tenure create'")
@@ -162,6 +165,7 @@ func (r *ClusterRestore) CountRemainingShards() int {
 
 // Run follows Begin, and returns once every shard is restored.
 func (r *ClusterRestore) Run(ctx context.Context) error {
+	r.waitForVolumes(ctx)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(clusterShardConcurrency)
 	for _, index := range rand.Perm(len(r.Point.Shards)) { // Concurrent commands then rarely choose the same shard.
@@ -173,6 +177,35 @@ func (r *ClusterRestore) Run(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// waitForVolumes gives all storage servers time to register. The first two would otherwise get the first bodies, and those only two copies.
+func (r *ClusterRestore) waitForVolumes(ctx context.Context) {
+	for deadline := time.Now().Add(volumeTimeout); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(volumePollInterval) {
+		current := r.client.Watcher.GetMap()
+		if current.CountUnrestoredShards() == 0 || hasOpenVolumes(current, r.client.Settings.GetNodes(config.RoleStorage)) {
+			return
+		}
+		r.client.Watcher.RequestRefresh()
+	}
+}
+
+// hasOpenVolumes reports whether each of servers has, for each class in use, an open volume with all the replicas that their hosts allow.
+func hasOpenVolumes(current *clustermap.Map, servers []config.Node) bool {
+	hosts := map[string]bool{}
+	for _, server := range servers {
+		hosts[server.Host] = true
+	}
+	hasVolume := map[string][clustermap.ClassCount]bool{}
+	for volume := range current.Volumes.IterateVolumes(clustermap.VolumeOpen) {
+		for _, replica := range volume.Replicas {
+			classes := hasVolume[replica.Server]
+			classes[volume.Class] = classes[volume.Class] || len(volume.Replicas) >= min(volume.Class.GetCopyCount(), len(hosts))
+			hasVolume[replica.Server] = classes
+		}
+	}
+	usedClasses := current.ListUsedClasses()
+	return len(current.Buckets) == 0 || !slices.ContainsFunc(servers, func(server config.Node) bool { return hasVolume[server.Name] != usedClasses })
 }
 
 func (r *ClusterRestore) isRestored(id clustermap.ShardID) bool {

@@ -32,9 +32,9 @@ type shardCopy struct {
 	id      clustermap.ShardID
 	builder *metadata.ShardBuilder
 	// batch holds the entries that await their pieces, and bodies has the spans of each.
-	batch      []metadata.ImportedEntry
-	bodies     [][]archive.Span
-	batchBytes int64
+	batch                        []metadata.ImportedEntry
+	bodies                       [][]archive.Span
+	batchBytes, batchObjectCount int64
 }
 
 // copyShard returns the manifest of the shard's new index. current is a map in which the shard awaits its restore.
@@ -83,7 +83,7 @@ func (c *shardCopy) addEntry(entry *archive.Entry) error {
 				return err
 			}
 			body, c.batchBytes = entry.Body, c.batchBytes+stored.Object.Size
-			c.ObjectCount.Add(1)
+			c.batchObjectCount++
 		}
 	}
 	c.batch, c.bodies = append(c.batch, imported), append(c.bodies, body)
@@ -111,7 +111,8 @@ func (c *shardCopy) storeBatch(ctx context.Context) error {
 			return err
 		}
 	}
-	c.batch, c.bodies, c.batchBytes = c.batch[:0], c.bodies[:0], 0
+	c.ObjectCount.Add(c.batchObjectCount)
+	c.batch, c.bodies, c.batchBytes, c.batchObjectCount = c.batch[:0], c.bodies[:0], 0, 0
 	return nil
 }
 
