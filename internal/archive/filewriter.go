@@ -22,6 +22,7 @@ type FileWriter struct {
 	// spare holds the buffers of stored files.
 	spare       [][]byte
 	storedBytes int64
+	lastStored  FileID
 	err         error
 }
 
@@ -48,7 +49,7 @@ func (w *FileWriter) AppendSpans(payloads ...[]byte) ([]Span, error) {
 func (w *FileWriter) Finish() (storedBytes int64, last FileID, err error) {
 	w.mutex.Lock()
 	err = w.storeAndUnlock(1)
-	return w.storedBytes, w.open, err
+	return w.storedBytes, w.lastStored, err
 }
 
 // storeAndUnlock stores the open file if it has minBytes. It returns the first error of any call, since that may have lost the spans of others.
@@ -68,7 +69,7 @@ func (w *FileWriter) storeAndUnlock(minBytes int) error {
 	err := w.target.Put(id.GetName(), content)
 	w.mutex.Lock()
 	if w.err = cmp.Or(w.err, err); err == nil {
-		w.spare, w.storedBytes = append(w.spare, content[:0]), w.storedBytes+int64(len(content))
+		w.spare, w.storedBytes, w.lastStored = append(w.spare, content[:0]), w.storedBytes+int64(len(content)), id
 	}
 	return w.err
 }
