@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check.sh [quick|full] [content|copies|identical|log|map|move|pipeline|plan|quorum|retention|role|rollback|shard|version|witness]...   (default: quick, all models)
+# Usage: check.sh [quick|full] [content|copies|cut|identical|log|map|move|pipeline|plan|prune|quorum|retention|role|rollback|shard|version|witness]...   (default: quick, all models)
 #
 # quick checks small bounds in under two minutes; full adds the large bounds.
 # Prints one line per case. Exits with 1 if any result differs from the expected
@@ -73,6 +73,15 @@ check_copies() {
 	check_case copies has_all_copies MUTANT_ADD_A_STALE_COPY
 }
 
+check_cut() {
+	check_case cut pass
+	local mutant
+	for mutant in NO_HOLD TIMEOUT_UNREPORTED NO_FENCE_CHECK RELEASE_BEFORE_ALL_MARKS; do
+		check_case cut cut_has_manifest "MUTANT_$mutant"
+	done
+	check_case cut has_committed_artifact MUTANT_CONFIRM_UNCOMMITTED
+}
+
 check_identical() {
 	check_case identical pass
 	check_case identical part_bytes==version_bytes MUTANT_ANY_VERSION
@@ -123,6 +132,14 @@ check_plan() {
 	check_case plan records_kept MUTANT_TERM_FORGETS_CHANGES
 	check_case plan pointer_valid MUTANT_PLANNER_VERSION
 	check_case plan cutoff_has_rule MUTANT_ANY_BUCKET
+}
+
+check_prune() {
+	check_case prune pass
+	local mutant
+	for mutant in COMMIT_ON_ANY_BASE PUBLISH_BEFORE_COMMIT PRUNE_EVERY_ROUND FILES_BEFORE_POINTS; do
+		check_case prune stored_files "MUTANT_$mutant"
+	done
 }
 
 check_quorum() {
@@ -248,12 +265,12 @@ check_witness() {
 	check_case witness restored_batches PROBE_SURVIVAL BATCH_COUNT=1
 }
 
-(($# > 0)) || set -- content copies identical log map move pipeline plan quorum retention role rollback shard version witness
+(($# > 0)) || set -- content copies cut identical log map move pipeline plan prune quorum retention role rollback shard version witness
 for model in "$@"; do
 	case $model in
-	content | copies | identical | log | map | move | pipeline | plan | quorum | retention | role | rollback | shard | version | witness) "check_$model" ;;
+	content | copies | cut | identical | log | map | move | pipeline | plan | prune | quorum | retention | role | rollback | shard | version | witness) "check_$model" ;;
 	*)
-		echo "unknown model '$model': expected content, copies, identical, log, map, move, pipeline, plan, quorum, retention, role, rollback, shard, version or witness" >&2
+		echo "unknown model '$model': expected content, copies, cut, identical, log, map, move, pipeline, plan, prune, quorum, retention, role, rollback, shard, version or witness" >&2
 		exit 2
 		;;
 	esac

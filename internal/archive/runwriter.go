@@ -99,7 +99,7 @@ func (w *RunWriter) Finish() (runs []Run, err error) {
 	if len(w.levels) == 0 {
 		return nil, nil
 	}
-	for level := 0; level < len(w.levels)-1; level++ {
+	for level := 0; level+1 < len(w.levels); level++ { // closeBlock may add a level.
 		if len(w.levels[level].entries) == 0 {
 			continue
 		}

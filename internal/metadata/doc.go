@@ -49,6 +49,7 @@
 //     merge runs and delete index garbage.
 //   - Package collector has the goroutines that publish usage, relocate and refresh
 //     objects. They submit decisions like any request.
+//   - Package archiver has those that ship a backup. They read snapshots.
 //   - The controller, if this server holds that role, has its own: see package controller.
 //
 // # Lock order

@@ -91,6 +91,8 @@ type cluster struct {
 	secondLossyNode *node
 	// lossyBackendNode is the backend server that most recently lost synced data.
 	lossyBackendNode *node
+	// archive is nil without Scenario.HasBackup.
+	archive *simulatedArchive
 	// lostHost, if set, never runs again.
 	lostHost string
 	// delayedStarts is not nil while the backend disks are rolled back, and lists the nodes that start afterwards.
@@ -118,6 +120,9 @@ func newCluster(s *simulator.Simulator, scenario Scenario, logger *slog.Logger) 
 	} else {
 		c.monitor = backendmodel.NewMonitor(s)
 		c.ledger = c.monitor.Ledger
+	}
+	if scenario.HasBackup {
+		c.archive = newSimulatedArchive(c)
 	}
 	c.addNodes(roleBackend, scenario.BackendCount)
 	c.addNodes(roleMetadata, scenario.MetadataCount)
@@ -185,6 +190,9 @@ func (c *cluster) startRole(n *node) (err error) {
 	case roleMetadata:
 		if err := c.waitForCurrentBackend(ctx, n, environment); err != nil {
 			return err
+		}
+		if c.archive != nil {
+			c.connectArchive(process, &environment)
 		}
 		n.metadata = role.StartMetadata(ctx, environment, options)
 		c.maps.followWatcher(n.name, n.metadata.Watcher)

@@ -44,6 +44,8 @@ type Scenario struct {
 	MovesBackendSlots bool
 	// ChangesCopyCounts adds a bucket, and keeps changing the copy counts of two buckets while the faults last.
 	ChangesCopyCounts bool
+	// HasBackup keeps an archive, and checks each of its restore points.
+	HasBackup bool
 	// MaxThinkTime bounds the delay between a client's requests.
 	MaxThinkTime time.Duration
 	// LargeBodyProbability is the share of the bodies that are streamed in several chunks.

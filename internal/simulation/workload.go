@@ -50,6 +50,9 @@ func startWorkload(c *cluster) *workload {
 	if c.DrawChance(0.2) {
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 21}).runContentRounds)
 	}
+	if c.scenario.HasBackup {
+		w.startBackupClients()
+	}
 	if c.scenario.ChangesCopyCounts {
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 5}).runCopyCountChanges)
 	}

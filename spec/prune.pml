@@ -1,0 +1,67 @@
+/*
+ * R49: no restore point lacks a file, although two coordinators run rounds and prune at once.
+ *
+ * A round reads the map, writes a file under its version, and keeps any of its base's files. A bit set names files, and bit n is
+ * that of round n. Two rounds that read one version share a bit, which only makes a deletion hit more. Either coordinator may pause at any step.
+ */
+#define MAX_VERSION 4
+
+byte version = 1, head_round, head_files, stored_files;
+/* point_files[n] is 0 unless round n is listed as a restore point. */
+byte point_files[MAX_VERSION + 1];
+byte published_round;
+
+#define is_whole(files) (((files) & ~stored_files) == 0)
+#define points_are_whole (is_whole(point_files[1]) && is_whole(point_files[2]) && is_whole(point_files[3]) && is_whole(point_files[4]))
+
+#ifdef MUTANT_COMMIT_ON_ANY_BASE
+#define follows_head (round > head_round)
+#else
+#define follows_head (base_round == head_round)
+#endif
+#ifdef MUTANT_PRUNE_EVERY_ROUND
+#define earlier_files 255
+#else
+#define earlier_files ((1 << oldest) - 1)
+#endif
+
+/* A point that is stored again after its pruning is expired, and the next pruning removes it. So only the first publication counts. */
+inline publish_point(published, files) {
+	d_step {
+		if
+		:: published > published_round -> point_files[published] = files; published_round = published; assert(points_are_whole)
+		:: else
+		fi
+	}
+}
+
+active [2] proctype run_rounds() {
+	byte round, base_round, files;
+	do
+	:: d_step { version <= MAX_VERSION -> round = version; base_round = head_round; files = head_files };
+		publish_point(base_round, files);
+		d_step { stored_files = stored_files | (1 << round) };
+		if
+		:: files = files | (1 << round)
+		:: files = 1 << round
+		fi;
+#ifdef MUTANT_PUBLISH_BEFORE_COMMIT
+		publish_point(round, files);
+#endif
+		if
+		:: d_step { follows_head -> head_round = round; head_files = files; version++ }; publish_point(round, files)
+		:: d_step { version <= MAX_VERSION -> version++ }
+		fi;
+		d_step { round = 0; base_round = 0; files = 0 }
+	od
+}
+
+active [2] proctype prune() {
+	byte oldest, needed, expired;
+	select(oldest : 1 .. MAX_VERSION);
+	d_step { point_files[oldest] != 0 -> needed = point_files[oldest] };
+#ifndef MUTANT_FILES_BEFORE_POINTS
+	d_step { for (expired : 1 .. oldest - 1) { point_files[expired] = 0 }; expired = 0 };
+#endif
+	d_step { stored_files = stored_files & ~(earlier_files & ~needed); assert(points_are_whole) }
+}

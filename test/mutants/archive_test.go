@@ -1,0 +1,30 @@
+package mutants
+
+func init() {
+	const pruningTest, handoffTest = "TestInterruptedPruningLeavesEveryListedPointWhole", "TestChangesReachTheArchiveThroughHandoffsWithoutAScan"
+	registerMutants(
+		newMutant(48, "an owner answers during a cut", "metadata/commitlog/commit.go", "; l.hold == nil { // R48", "; true {").
+			addEdit("metadata/commitlog/commit.go", " && l.hold == nil ||", " ||").
+			setTest("internal/simulation", "TestCutHasTheArtifactOfEachManifest"),
+		newMutant(48, "an owner confirms a hold that has timed out", "metadata/cut.go", "if !c.hold.End() {", "if !c.hold.End() && false {").
+			setTest("internal/simulation", "TestCutHasTheArtifactOfEachManifest"),
+		newMutant(48, "an owner confirms a cut without a fence check", "metadata/cut.go", "return c.owner.log.WaitForCommit(c.sequence)", "return nil").
+			setTest("internal/simulation", "TestCutOfASealedOwnerIsNotConfirmed"),
+		newMutant(49, "two rounds continue one head", "cluster/clustermap/backup.go", "if hasSameHead && ", "if (hasSameHead || true) && ").
+			setTest("internal/cluster/clustermap", "TestOnlyOneRoundContinuesAHead"),
+		newMutant(49, "pruning deletes the files of later rounds", "archive/prune.go", "if isValid && id.Round >= endRound {", "if false {").
+			setTest("internal/archive", pruningTest),
+		newMutant(49, "pruning leaves the expired points listed", "archive/prune.go", "ids[:keptIndex], deleteBatchSize", "ids[:0], deleteBatchSize").
+			setTest("internal/archive", pruningTest),
+		newMutant(50, "the journal lacks tombstones", "metadata/index/merge.go", " && !r.isJournaled", "").
+			setTest("internal/simulation", handoffTest),
+		newMutant(50, "an incomplete journal is shipped", "metadata/index/journal.go", "if s.state.journal.floor.isAfter(position) {", "if false {").
+			setTest("internal/metadata/index", "TestChangesBringACopyUpToDateOrAreRefused"),
+		newMutant(50, "a bucket that was omitted gets no scan", "metadata/archiver/round.go", "bucket.ID < base.Map.NextBucketID &&", "false &&").
+			setTest("internal/simulation", handoffTest),
+		newMutant(50, "the removal of a group causes no scan", "metadata/archiver/round.go", " || bucket.Retention.GroupRemovedAt > base.Map.Version", "").
+			setTest("internal/simulation", "TestExpiredObjectStaysAbsentOnceItsGroupIsGone"),
+		newMutant(50, "collection ignores the pins", "metadata/collector/reporter.go", " && !r.isKeptForBackup(volume.ID)", "").
+			setTest("internal/simulation", "TestSlowRoundPinsItsVolumesAndNotThoseOfACache"),
+	)
+}
