@@ -54,14 +54,19 @@ type coordinator struct {
 func startCoordinator(shared *environment) {
 	c := &coordinator{environment: shared, relayed: shared.Endpoint.WithRelays(clustermap.ListRelays(shared.Watcher))}
 	c.holdTimeout = shared.options.MinHoldTimeout
+	c.runWhileCoordinating(c.runRounds)
+	c.runWhileCoordinating(c.runPruning)
+}
+
+// runWhileCoordinating starts loop, unless it is running, after each map that makes this server the coordinator.
+// So the others have no goroutine for it. Maps follow each other within seconds, so one that arrives while loop returns is not missed for long.
+func (c *coordinator) runWhileCoordinating(loop func()) {
 	var isRunning atomic.Bool
-	// A server that coordinates nothing has no goroutine here. Maps follow each other within seconds, so none is missed for long.
-	shared.Watcher.Subscribe(func() {
+	c.Watcher.Subscribe(func() {
 		if c.isCoordinator(c.Watcher.GetMap()) && !isRunning.Swap(true) {
 			c.Endpoint.Runtime.Go(func() {
 				defer isRunning.Store(false)
-				loops := []func(){c.runRounds, c.runPruning}
-				_ = sched.RunParallel(c.Endpoint.Runtime, len(loops), len(loops), func(position int) error { loops[position](); return nil })
+				loop()
 			})
 		}
 	})
