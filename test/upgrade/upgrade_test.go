@@ -1,0 +1,149 @@
+// Package upgrade_test rolls clusters of real processes from one release to the next. See docs/formats.md.
+package upgrade_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/node/config"
+	"tenure/internal/node/datadir"
+	"tenure/internal/tools/verify"
+)
+
+// rollCluster restarts the nodes of order with installed, and crashes a server of either release after a third and after two thirds of them.
+// operator is the release of the commands.
+func (f *fixture) rollCluster(order []*process, installed, operator release, crashedNames [2]string, state *clientState) {
+	for index, p := range order {
+		f.restartNode(p, installed, operator)
+		if third := (index + 1) / (len(order) / 3); (index+1)%(len(order)/3) == 0 && third <= len(crashedNames) {
+			crashed := f.FindProcess(crashedNames[third-1])
+			f.requireCommand(operator, "status", "--safe-to-stop", crashed.Name, "--wait", waitTimeout)
+			f.Restart(crashed)
+			f.requireCommand(operator, "status", "--wait", waitTimeout)
+		}
+		if index == len(order)/2 {
+			state.exchangeState()
+		}
+	}
+}
+
+// listNodesByHost returns the first node of each role, then the second of each, and so on. So every role is mixed in the middle of a pass.
+func (f *fixture) listNodesByHost() (order []*process) {
+	for index := 0; len(order) < len(f.Processes); index++ {
+		for _, role := range config.GetRoles() {
+			if processes := f.GetProcesses(role); index < len(processes) {
+				order = append(order, processes[index])
+			}
+		}
+	}
+	return order
+}
+
+func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{Gateways: 3, Configure: func(settings *config.Config) {
+		settings.Cluster.ShardCount, settings.Cluster.VolumeSize, settings.S3.CacheSize = 12, "1MiB", "0"
+		settings.Collection.Interval, settings.Collection.GracePeriod = "500ms", "1s"
+	}})
+	options := verify.GetDefaultOptions()
+	options.GroupCount, options.Rate = 4, 100
+	verifier, err := verify.Start(t.Context(), f.NewClient(bucketName), options)
+	require.NoError(t, err)
+	stopWriters, state, order := f.startWriters(), f.newClientState(), f.listNodesByHost()
+	reversed := slices.Clone(order)
+	slices.Reverse(reversed)
+	state.exchangeState()
+	require.Contains(t, f.readUpgrade(f.next).NextStep, "none")
+
+	verifier.RecordEvent("forward")
+	f.rollCluster(order, f.next, f.previous, [2]string{"metadata-2", "storage-1"}, state)
+	require.Contains(t, f.requireCommand(f.next, "status"), fmt.Sprintf("upgrade from cluster version %d to %d is unfinished", f.previous.maxVersion, f.next.maxVersion))
+	f.requireRefusal(f.previous, "cannot finalize", "upgrade", "finalize", "--yes")
+	f.requireFormat(f.previous.maxVersion)
+
+	verifier.RecordEvent("back")
+	f.rollCluster(order, f.previous, f.next, [2]string{"backend-3", "gateway-1"}, state)
+	f.requireCommand(f.previous, "fsck")
+
+	verifier.RecordEvent("forward again")
+	f.rollCluster(reversed, f.next, f.next, [2]string{"storage-2", "metadata-3"}, state)
+
+	verifier.RecordEvent("finalize")
+	require.True(t, f.readUpgrade(f.next).CanFinalize)
+	f.requireCommand(f.next, "upgrade", "finalize", "--yes")
+	f.requireFormat(f.next.maxVersion)
+	state.exchangeState()
+	for _, p := range order[:len(config.GetRoles())] { // Each role reads what it has stored with the new version, and a server runs its migrations.
+		f.restartNode(p, f.next, f.next)
+	}
+	state.exchangeState()
+
+	requestCount, report := stopWriters(), verifier.Finish(t.Context())
+	t.Logf("%d SDK requests\n%s", requestCount, report.FormatText())
+	require.NoError(t, report.GetError())
+	f.requireCommand(f.next, "fsck")
+	require.NotContains(t, f.requireCommand(f.next, "status"), "unfinished")
+}
+
+func TestNodesOfOtherReleasesRefuseWithTheStepToTake(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 2})
+	f.NewClient(bucketName)
+	gateway, storage, backend := f.FindProcess("gateway-2"), f.FindProcess("storage-3"), f.FindProcess("backend-3")
+
+	// A release that is too new changes nothing.
+	gateway.Kill()
+	f.installRelease(gateway, f.afterNext)
+	require.NoError(t, gateway.Start())
+	f.waitForReadinessError(gateway, "this release is too new")
+	require.Contains(t, f.readUpgrade(f.previous).NextStep, "gateway-2 runs a newer release")
+	f.requireRefusal(f.afterNext, "and run 'tenure upgrade finalize'", "status")
+	storage.Kill()
+	f.requireExit(storage, f.afterNext, "first run the node with a release that supports")
+	f.requireFormat(f.previous.maxVersion)
+
+	f.KillAll()
+	for _, p := range f.Processes {
+		f.installRelease(p, f.next)
+	}
+	f.installRelease(gateway, f.previous)
+	f.StartAll()
+	f.requireRefusal(f.next, "restart gateway-2 with the new release", "upgrade", "finalize", "--yes")
+
+	// The old gateway is paused with open connections, and two servers are down.
+	gateway.Pause()
+	storage.Kill()
+	backend.Kill()
+	f.requireRefusal(f.next, "gateway-2, storage-3 and backend-3 is unknown", "upgrade", "finalize", "--yes")
+	finalize := []string{"upgrade", "finalize", "--yes", "--absent", gateway.Name, "--absent", storage.Name, "--absent", backend.Name}
+	f.requireRefusal(f.next, "of an older release is connected from", finalize...)
+	gateway.Kill()
+	f.WaitForState("the upgrade is finalized", func() (bool, any) {
+		_, err := f.runCommand(f.next, finalize...)
+		return err == nil, err
+	})
+	f.requireFormat(f.next.maxVersion, storage, backend)
+
+	f.requireRefusal(f.previous, "this release is too old", "key", "list")
+	for _, p := range []*process{gateway, storage, backend} {
+		f.requireExit(p, f.previous, "this release is too old")
+	}
+	require.Equal(t, datadir.GetFormat(f.previous.maxVersion), f.readFormat(storage))
+	for _, p := range []*process{gateway, storage, backend} {
+		f.installRelease(p, f.next)
+	}
+	f.StartAll()
+	f.requireFormat(f.next.maxVersion)
+	storage.Kill()
+	f.requireExit(storage, f.previous, "run a release that supports cluster version")
+
+	// The next upgrade can begin.
+	f.installRelease(storage, f.afterNext)
+	f.Restart(storage)
+	upgrade := f.readUpgrade(f.next)
+	require.Equal(t, []any{f.next.maxVersion, f.afterNext.maxVersion, false}, []any{upgrade.ActiveVersion, upgrade.TargetVersion, upgrade.CanFinalize})
+}
