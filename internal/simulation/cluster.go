@@ -36,6 +36,7 @@ const (
 // node is one server. Its name is also its address, unless a fault moves it.
 type node struct {
 	nodeIdentity
+	nodeRelease
 	name string
 	role roleName
 	// host is the node's machine. If it is empty, the node has a machine of its own.
@@ -100,6 +101,8 @@ type cluster struct {
 	// clients is set once the workload has started, and isFlooded once the run has had its overload.
 	clients   *workload
 	isFlooded bool
+	// isFinalizeRequested is set from the first attempt to finalize the upgrade.
+	isFinalizeRequested bool
 }
 
 func startCluster(s *simulator.Simulator, scenario Scenario, logger *slog.Logger) *cluster {
@@ -165,7 +168,11 @@ func (c *cluster) startNode(n *node) {
 	}
 	process := c.StartPeer(n.getPeer())
 	n.process, n.gateway, n.metadata, n.storage, n.replica, n.backendClient = process, nil, nil, nil, nil, nil
+	openDirectory := c.installRelease(n)
 	process.Go(func() {
+		if !openDirectory() {
+			return
+		}
 		if err := c.startRole(n); err != nil {
 			c.Fail(fmt.Errorf("start %s: %w", n.name, err))
 		}
@@ -195,14 +202,14 @@ func (c *cluster) startRole(n *node) (err error) {
 			c.connectArchive(process, &environment)
 		}
 		n.metadata = role.StartMetadata(ctx, environment, options)
-		c.maps.followWatcher(n.name, n.metadata.Watcher)
+		c.followMaps(n, n.metadata.Watcher)
 	case roleStorage:
 		n.storage = role.StartStorage(ctx, environment, n.device.Mount(c.newDiskHook(n)), n.device, options)
-		c.maps.followWatcher(n.name, n.storage.Watcher)
+		c.followMaps(n, n.storage.Watcher)
 	default:
 		options.API.ClusterSecret = clusterSecret
 		n.gateway = role.StartGateway(ctx, environment, options)
-		c.maps.followWatcher(n.name, n.gateway.Watcher)
+		c.followMaps(n, n.gateway.Watcher)
 	}
 	return nil
 }
@@ -248,6 +255,7 @@ func (c *cluster) callGateway(n *node, timeout time.Duration, call func(*role.Ga
 }
 
 func (n *node) eraseDisk() {
+	n.directory = nil
 	if n.role == roleStorage {
 		n.device.Wipe()
 	} else {

@@ -57,6 +57,9 @@ func (m *mapChecker) checkSuccessor(next *clustermap.Map) error {
 	if next.ClusterTime < previous.ClusterTime || next.ClusterTime > limit {
 		return fmt.Errorf("R16: cluster time went from %d to %d; the limit is %d", previous.ClusterTime, next.ClusterTime, limit)
 	}
+	if next.ClusterVersion < previous.ClusterVersion {
+		return fmt.Errorf("R45: the cluster version went from %d to %d", previous.ClusterVersion, next.ClusterVersion)
+	}
 	if next.NextVolumeID < previous.NextVolumeID || next.NextBucketID < previous.NextBucketID {
 		return fmt.Errorf("R12: NextVolumeID=%d or NextBucketID=%d decreased", next.NextVolumeID, next.NextBucketID)
 	}

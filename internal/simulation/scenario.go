@@ -46,6 +46,8 @@ type Scenario struct {
 	ChangesCopyCounts bool
 	// HasBackup keeps an archive, and checks each of its restore points.
 	HasBackup bool
+	// UpgradesCluster starts every node with the previous release, and ends with an upgrade that is finalized. See listUpgradeFaultKinds.
+	UpgradesCluster bool
 	// MaxThinkTime bounds the delay between a client's requests.
 	MaxThinkTime time.Duration
 	// LargeBodyProbability is the share of the bodies that are streamed in several chunks.

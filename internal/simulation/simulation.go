@@ -53,6 +53,9 @@ func Run(scenario Scenario, logOutput io.Writer) Result {
 			newInjector(c).runFaults()
 			err = cmp.Or(clients.checkRecovery(), c.checkNoLossIsReported())
 		}
+		if err == nil && scenario.UpgradesCluster {
+			err = c.completeUpgrade()
+		}
 		if err != nil {
 			s.Fail(err)
 		}

@@ -2,13 +2,17 @@
 package upgrade_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cli/localcluster"
+	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/node/datadir"
 	"tenure/internal/tools/verify"
@@ -51,6 +55,17 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	}})
 	options := verify.GetDefaultOptions()
 	options.GroupCount, options.Rate = 4, 100
+	checkAllCopies := sync.OnceValues(func() (string, error) { return f.runCommand(f.next, "fsck") })
+	options.CheckCopies = func(string, string) error {
+		_, err := checkAllCopies()
+		return err
+	}
+	options.ReadStatus = func() *admin.Status {
+		status := new(admin.Status)
+		output, _ := f.runCommand(f.next, "status", "--json") // It fails during an election, and prints the status nevertheless.
+		assert.NoError(t, json.Unmarshal([]byte(output), status))
+		return status
+	}
 	verifier, err := verify.Start(t.Context(), f.NewClient(bucketName), options)
 	require.NoError(t, err)
 	stopWriters, state, order := f.startWriters(), f.newClientState(), f.listNodesByHost()
@@ -85,13 +100,19 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	requestCount, report := stopWriters(), verifier.Finish(t.Context())
 	t.Logf("%d SDK requests\n%s", requestCount, report.FormatText())
 	require.NoError(t, report.GetError())
-	f.requireCommand(f.next, "fsck")
+	require.NotContains(t, report.FormatText(), "not tested")
 	require.NotContains(t, f.requireCommand(f.next, "status"), "unfinished")
 }
 
 func TestNodesOfOtherReleasesRefuseWithTheStepToTake(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{MetadataServers: 2})
+	f := startFixture(t, localcluster.Options{MetadataServers: 2, Configure: func(settings *config.Config) {
+		for index, node := range settings.Nodes {
+			if node.Role == config.RoleGateway || node.Role == config.RoleMetadata {
+				settings.Nodes[index].DataDirectory = ""
+			}
+		}
+	}})
 	f.NewClient(bucketName)
 	gateway, storage, backend := f.FindProcess("gateway-2"), f.FindProcess("storage-3"), f.FindProcess("backend-3")
 

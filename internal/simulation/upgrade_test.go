@@ -1,0 +1,71 @@
+package simulation
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend"
+	"tenure/internal/node/role"
+	"tenure/internal/platform/sched"
+	"tenure/internal/simulation/simulator"
+)
+
+// TestUpgradeUnderFaults mixes two releases, takes nodes back, and finalizes at any time, beside the faults of processes, links and disks.
+func TestUpgradeUnderFaults(t *testing.T) {
+	t.Parallel()
+	otherNames := []string{"crash", "power loss", "pause", "isolation", "disk wipe"}
+	kinds := slices.DeleteFunc(listProcessFaultKinds(), func(kind faultKind) bool { return !slices.Contains(otherNames, kind.name) })
+	kinds = slices.Concat(kinds, listUpgradeFaultKinds(), listUpgradeFaultKinds())
+	var scenarios []Scenario
+	for seed := *firstSeed; len(scenarios) < max(*seedCount/16, 12); seed++ {
+		if scenario := NewScenario(seed); scenario.Mode == ModeOverlapping && scenario.FocusRole == "" {
+			scenario.UpgradesCluster, scenario.FaultSelectionProbability, scenario.faultKinds = true, 1, kinds
+			scenario.FaultDuration, scenario.MeanFaultInterval = 15*time.Second, 400*time.Millisecond
+			if len(scenarios)%2 == 0 { // Only backend servers pass versions on. With the hostile backend, the map must do that.
+				scenario.BackendModel, scenario.BackendCount = backend.ModelOrdered, max(3, scenario.HostCount)
+			}
+			scenarios = append(scenarios, scenario)
+		}
+	}
+	results := make([]Result, len(scenarios))
+	_ = sched.RunParallel(sched.NewSystem(), len(scenarios), *workerCount, func(index int) error {
+		results[index] = Run(scenarios[index], getLogOutput())
+		return nil
+	})
+	var summary Summary
+	for index, result := range results {
+		summary.AddResult(scenarios[index], result)
+	}
+	t.Log(summary.String())
+	require.NoError(t, summary.GetError())
+	for _, kind := range []string{"reached: previous release refused", "reached: migration interrupted", "reached: upgrade finalized under faults"} {
+		require.Positive(t, summary.Counts[kind], "too little coverage of %q", kind)
+	}
+}
+
+// A controller may fail after its first frame of the new version, and a recovery may lose the map that has finalized. Only some disks then have the version.
+func TestVersionOfOneDiskFinalizesTheUpgrade(t *testing.T) {
+	t.Parallel()
+	scenario := Scenario{
+		BackendModel: backend.ModelOrdered, BackendCount: 3, GatewayCount: 1, MetadataCount: 2, StorageCount: 3, UpgradesCluster: true,
+		Options: role.GetDefaultOptions(),
+	}
+	scenario.Options.Controller.ShardCount = 2
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		c := startCluster(s, scenario, slog.New(slog.DiscardHandler))
+		require.NoError(t, c.waitForFormation())
+		server := c.chooseNode(roleStorage)
+		c.isFinalizeRequested, server.hasNextRelease = true, true
+		restart := c.crashNode(server)
+		server.directory.identity.RaiseFormat(nextVersion, nil)
+		server.directory.convertedFileCount = migratedFileCount
+		restart()
+		require.True(t, s.WaitUntil(recoveryTimeout, func() bool { return c.maps.latest.ClusterVersion == nextVersion }))
+		require.NoError(t, c.waitForSuccess("convergence", c.checkConvergence))
+		require.False(t, slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.hasNextRelease }))
+	}))
+}
