@@ -60,6 +60,7 @@ func (r *Report) computeSummary() {
 		"duration_s": seconds, "operations_per_s": successCount / seconds, "writes_per_s": writeCount / seconds,
 		"mib_per_s": byteCount / seconds / (1 << 20), "retries": retryCount,
 		"p50_ms": latency.GetMilliseconds(50), "p99_ms": latency.GetMilliseconds(99), "p999_ms": latency.GetMilliseconds(99.9),
+		"max_ms":            latency.GetMilliseconds(100),
 		"longest_outage_ms": r.LongestOutage.Seconds() * 1000, "send_delay_p99_ms": r.SendDelay.GetMilliseconds(99),
 		"wrong": float64(r.Violations.Count), "failed": float64(r.Failures.Count),
 	} {
