@@ -23,7 +23,11 @@ type schemaComparison struct {
 	released, current schemaSet
 	visited           map[[2]string]bool
 	changes           []schemaChange
+	// addedFields has the new fields by their current names.
+	addedFields []addedField
 }
+
+type addedField struct{ typeName, name string }
 
 // compareSchemas returns the changes of the types rootNames, and of every type that they contain.
 func compareSchemas(released, current schemaSet, rootNames []string) []schemaChange {
@@ -50,11 +54,12 @@ func (c *schemaComparison) compareTypes(location, releasedType, currentType stri
 		c.addChange(location, "type %s became %s", releasedContainers+releasedName, currentContainers+currentName)
 	} else if pair := [2]string{releasedName, currentName}; areStructs && !c.visited[pair] {
 		c.visited[pair] = true
-		c.compareStructs(releasedName, c.released[releasedName], c.current[currentName])
+		c.compareStructs(releasedName, currentName)
 	}
 }
 
-func (c *schemaComparison) compareStructs(typeName string, released, current typeSchema) {
+func (c *schemaComparison) compareStructs(typeName, currentName string) {
+	released, current := c.released[typeName], c.current[currentName]
 	isByName := released.Encoding == encodingMap
 	if isByName != (current.Encoding == encodingMap) {
 		c.addChange(typeName, "encoding %s became %s", released.Encoding, current.Encoding)
@@ -81,6 +86,7 @@ func (c *schemaComparison) compareStructs(typeName string, released, current typ
 	for index, field := range current.Fields {
 		if name, _, _ := strings.Cut(field, " "); !isMatched[index] {
 			c.changes = append(c.changes, schemaChange{typeName + "." + name, "the field is new", current.Encoding != encodingFixedArray})
+			c.addedFields = append(c.addedFields, addedField{currentName, name})
 		}
 	}
 }

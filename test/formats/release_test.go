@@ -43,18 +43,25 @@ var migratedLocations = map[string]string{
 	"6/clustermap.Volume.Disks":   "TestVolumesOfEarlierFormatsKeepTheirMeaning",
 }
 
-// release is the record of one release in testdata.
+// release is the record of one release in testdata. Its ProtocolVersion is its clusterversion.Latest.
 type release struct {
-	ProtocolVersion int       `json:"protocol_version"`
-	FormatVersion   int       `json:"format_version"`
-	Schemas         schemaSet `json:"schemas"`
+	ProtocolVersion clusterversion.Version `json:"protocol_version"`
+	FormatVersion   int                    `json:"format_version"`
+	Schemas         schemaSet              `json:"schemas"`
+	// declarations is empty before clusterversion.First.
+	declarations
 }
 
-func readReleases(t *testing.T, current schemaSet) (releases []release) {
+func readSourceRelease(t *testing.T) release {
+	schemas := readSourceSchemas(t)
+	return release{clusterversion.Latest, datadir.FormatVersion, schemas, readSourceDeclarations(t, schemas)}
+}
+
+func readReleases(t *testing.T, current release) (releases []release) {
 	if *writeSchemas {
-		encoded, err := json.MarshalIndent(release{int(clusterversion.Latest), datadir.FormatVersion, current}, "", "\t")
+		encoded, err := json.MarshalIndent(current, "", "\t")
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(fmt.Sprintf("testdata/protocol-%d.json", int(clusterversion.Latest)), append(encoded, '\n'), 0o644))
+		require.NoError(t, os.WriteFile(fmt.Sprintf("testdata/protocol-%d.json", current.ProtocolVersion), append(encoded, '\n'), 0o644))
 	}
 	paths, err := filepath.Glob("testdata/protocol-*.json")
 	require.NoError(t, err)
@@ -71,23 +78,25 @@ func readReleases(t *testing.T, current schemaSet) (releases []release) {
 // A reader skips a field that it does not know, and drops it when it encodes the value again.
 // So no other test notices that two builds with the same versions disagree.
 func TestMessagesChangeOnlyWithTheProtocolVersion(t *testing.T) {
-	current := readSourceSchemas(t)
+	current := readSourceRelease(t)
 	for _, released := range readReleases(t, current) {
-		require.LessOrEqual(t, released.ProtocolVersion, int(clusterversion.Latest))
-		if released.ProtocolVersion == int(clusterversion.Latest) {
-			const advice = "protocol version %d is released: raise int(clusterversion.Latest)"
-			assert.Empty(t, compareSchemas(released.Schemas, current, slices.Sorted(maps.Keys(released.Schemas))), advice, int(clusterversion.Latest))
-			assert.Len(t, current, len(released.Schemas), advice, int(clusterversion.Latest))
+		require.LessOrEqual(t, released.ProtocolVersion, clusterversion.Latest)
+		if released.ProtocolVersion == clusterversion.Latest {
+			const advice = "cluster version %d is released: raise clusterversion.Latest, and follow docs/formats.md"
+			assert.Empty(t, compareSchemas(released.Schemas, current.Schemas, slices.Sorted(maps.Keys(released.Schemas))), advice, clusterversion.Latest)
+			assert.Len(t, current.Schemas, len(released.Schemas), advice, clusterversion.Latest)
+			assert.Equal(t, released.Methods, current.Methods, advice, clusterversion.Latest)
 		}
 	}
 }
 
 func TestStoredTypesReadEveryRelease(t *testing.T) {
-	current := readSourceSchemas(t)
+	source := readSourceRelease(t)
+	current := source.Schemas
 	for _, name := range storedTypes {
 		require.Contains(t, slices.Collect(maps.Keys(current)), name, "storedTypes names a type without a codec")
 	}
-	for _, released := range readReleases(t, current) {
+	for _, released := range readReleases(t, source) {
 		require.LessOrEqual(t, released.FormatVersion, datadir.FormatVersion)
 		rootNames := slices.DeleteFunc(slices.Clone(storedTypes), func(name string) bool {
 			_, exists := released.Schemas[name]
@@ -95,7 +104,7 @@ func TestStoredTypesReadEveryRelease(t *testing.T) {
 		})
 		for _, change := range compareSchemas(released.Schemas, current, rootNames) {
 			if released.FormatVersion == datadir.FormatVersion {
-				t.Errorf("%s: %s, but format %d is released: raise datadir.FormatVersion", change.location, change.description, released.FormatVersion)
+				t.Errorf("%s: %s, but format %d is released: raise clusterversion.Latest", change.location, change.description, released.FormatVersion)
 			} else if key := fmt.Sprintf("%d/%s", released.FormatVersion, change.location); !change.isAddition && migratedLocations[key] == "" {
 				t.Errorf("%s: %s: test that bytes of format %d still open, and add %q to migratedLocations",
 					change.location, change.description, released.FormatVersion, key)

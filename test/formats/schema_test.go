@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tinylib/msgp/gen"
 	"github.com/tinylib/msgp/parse"
+
+	"tenure/internal/platform/clusterversion"
 )
 
 // The encodings of a struct.
@@ -28,6 +31,9 @@ type typeSchema struct {
 	Encoding   string   `json:"encoding,omitempty"`
 	Fields     []string `json:"fields,omitempty"`
 	Underlying string   `json:"underlying,omitempty"`
+	// Omitted names the fields that are not encoded while they are zero, and Since has the text of each field's clusterversion.TagKey.
+	Omitted []string          `json:"omitted,omitempty"`
+	Since   map[string]string `json:"since,omitempty"`
 }
 
 // schemaSet has every type with a generated codec, by "package.Name".
@@ -73,6 +79,15 @@ func describeDefinition(packageName string, element gen.Elem) typeSchema {
 	}
 	for _, field := range structure.Fields {
 		schema.Fields = append(schema.Fields, field.FieldTag+" "+describeType(packageName, field.FieldElem))
+		if schema.Encoding == encodingMap && (field.HasTagPart("omitempty") || field.HasTagPart("omitzero")) {
+			schema.Omitted = append(schema.Omitted, field.FieldTag)
+		}
+		if since, isTagged := reflect.StructTag(strings.Trim(field.RawTag, "`")).Lookup(clusterversion.TagKey); isTagged {
+			if schema.Since == nil {
+				schema.Since = map[string]string{}
+			}
+			schema.Since[field.FieldTag] = since
+		}
 	}
 	return schema
 }
