@@ -80,8 +80,12 @@ func (s *storageService) checkReadiness() error {
 	return nil
 }
 
-func (s *storageService) stop(bool) error {
-	s.Server.Shutdown(manifestTimeout)
+func (s *storageService) stop(handOver bool) error {
+	if handOver {
+		s.Stop(manifestTimeout)
+	} else {
+		s.Server.Shutdown(manifestTimeout)
+	}
 	return nil
 }
 

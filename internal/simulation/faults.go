@@ -123,7 +123,7 @@ func (c *cluster) stopGracefully(n *node) func() {
 		if metadata != nil {
 			_ = metadata.Stop(stopTimeout)
 		} else {
-			storage.Server.Shutdown(stopTimeout)
+			storage.Stop(stopTimeout)
 		}
 		process.Crash()
 		if isHealed {

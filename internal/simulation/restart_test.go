@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,13 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
+	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
 	"tenure/internal/simulation/simulator"
 )
 
-// maxRestartLatency leaves most of the second that the manual states to real disks and processors.
-const maxRestartLatency = 400 * time.Millisecond
+// The limits leave most of a second to real disks and processors. A request for a moving shard may wait for the push of a map.
+const maxDiskRestartLatency, maxOwnerRestartLatency = 100 * time.Millisecond, 400 * time.Millisecond
 
 // restartLoad creates and reads objects through every gateway, and records the longest request.
 type restartLoad struct {
@@ -46,9 +49,32 @@ func startRestartLoad(t *testing.T, c *cluster) *restartLoad {
 	return load
 }
 
-// restartGracefully does what a supervisor does, and returns once the cluster has recovered.
+// checkSafeToStop is the controller's part of `tenure status --safe-to-stop`, and of `tenure status --wait` for the previous restart.
+func (c *cluster) checkSafeToStop(n *node) error {
+	if slices.ContainsFunc(c.listNodes(roleBackend), func(n *node) bool { return !n.isCaughtUp() }) {
+		return errors.New("a backend server has not caught up")
+	}
+	return c.callAnyGateway(func(gateway *role.Gateway) error {
+		status, err := gateway.ControllerClient.GetStatus()
+		if err != nil {
+			return err
+		}
+		isMemberBusy := func(member controllerrpc.MemberStatus) bool {
+			return member.Member.Stopping || member.MovingShardCount > 0 || member.Member.Name == n.name && member.StopRisk != ""
+		}
+		isServerBusy := func(server controllerrpc.StorageStatus) bool {
+			return !server.Reachable || server.IncompleteVolumeCount > 0 || server.Server.Name == n.name && server.StopRisk != ""
+		}
+		if len(status.Members) != c.scenario.MetadataCount || slices.ContainsFunc(status.Members, isMemberBusy) || slices.ContainsFunc(status.StorageServers, isServerBusy) {
+			return fmt.Errorf("%s is not safe to stop: %+v", n.name, status)
+		}
+		return nil
+	})
+}
+
+// restartGracefully follows the manual's procedure, and returns once the new process is ready.
 func (c *cluster) restartGracefully(t *testing.T, n *node, downtime time.Duration) {
-	restart := func() { c.startNode(n) }
+	require.NoError(t, c.waitForSuccess("the advice to stop", func() error { return c.checkSafeToStop(n) }))
 	if n.role == roleBackend {
 		c.crashNode(n)
 	} else {
@@ -56,37 +82,41 @@ func (c *cluster) restartGracefully(t *testing.T, n *node, downtime time.Duratio
 	}
 	require.True(t, c.WaitUntil(recoveryTimeout, n.process.IsCrashed))
 	c.Sleep(downtime)
-	restart()
-	c.Sleep(pollInterval)
-	require.NoError(t, c.waitForSuccess("convergence", c.checkConvergence))
+	c.startNode(n)
+	require.True(t, c.WaitUntil(recoveryTimeout, func() bool {
+		return n.isCaughtUp() || n.storage != nil && n.storage.Server.GetStatus(false).Ready ||
+			n.metadata != nil && c.maps.latest.FindMember(n.metadata.Server.GetReport().Incarnation) != nil
+	}))
 }
 
 func TestRollingRestartDelaysNoRequestForLong(t *testing.T) {
 	t.Parallel()
-	for seed, metadataCount := range []int{3} {
+	for seed := *firstSeed; seed < *firstSeed+uint64(max(*seedCount/50, 1)); seed++ {
+		metadataCount := 3
+		if seed%4 == 1 {
+			metadataCount = separatePlannerMemberCount
+		}
 		scenario := Scenario{
-			BackendModel: backend.ModelOrdered, BackendCount: 3, GatewayCount: 2, MetadataCount: metadataCount, StorageCount: 3 + seed, Options: role.GetDefaultOptions(),
+			BackendModel: backend.ModelOrdered, BackendCount: 3, GatewayCount: 2, MetadataCount: metadataCount, StorageCount: 3 + int(seed%3),
+			Options: role.GetDefaultOptions(),
 		}
 		scenario.Options.Controller.ShardCount = 4 * metadataCount
-		require.NoError(t, simulator.Run(uint64(seed), simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 			c := startCluster(s, scenario, newLogger(s, getLogOutput()))
 			require.NoError(t, c.waitForFormation())
 			require.NoError(t, c.waitForSuccess("convergence", c.checkConvergence))
 			load := startRestartLoad(t, c)
-			s.Sleep(3*time.Second)
-			for _, n := range c.listNodes(roleBackend, roleStorage, roleMetadata) {
-				load.longestRequest = 0
-				start := s.Now()
-				role := ""
-				if n.metadata != nil && n.metadata.Controller.IsLeading() {
-					role = "controller"
-				} else if p := c.maps.latest.FindMember(c.maps.latest.Planner); p != nil && p.Name == n.name {
-					role = "planner"
+			for _, restarted := range []roleName{roleBackend, roleStorage, roleMetadata} {
+				for _, n := range c.listNodes(restarted) {
+					c.restartGracefully(t, n, chooseOne(s.GetRandom(), 30*time.Millisecond, 300*time.Millisecond, 2*time.Second))
 				}
-				downtime := chooseOne(s.GetRandom(), 30*time.Millisecond, 300*time.Millisecond, 3*time.Second)
-				c.restartGracefully(t, n, downtime)
-				s.Sleep(300*time.Millisecond)
-				fmt.Println(seed, n.name, role, "at", start, "down", downtime, "took", s.Now()-start, "longest", load.longestRequest)
+				limit := maxDiskRestartLatency
+				if s.Sleep(time.Second); restarted == roleMetadata {
+					limit = maxOwnerRestartLatency
+				}
+				assert.Less(t, load.longestRequest, limit, "seed=%d role=%s", seed, restarted)
+				t.Logf("seed=%d role=%s longest_request=%v", seed, restarted, load.longestRequest)
+				load.longestRequest = 0
 			}
 		}))
 	}

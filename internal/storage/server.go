@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -10,6 +11,8 @@ import (
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/storagerpc"
 )
+
+const handOverPollInterval = 10 * time.Millisecond
 
 const startRetryInterval = 50 * time.Millisecond
 
@@ -26,6 +29,7 @@ type Dependencies struct {
 
 // Server is a running storage server. It connects parts that each do one job, and reports their state.
 type Server struct {
+	isStopping   atomic.Bool
 	dependencies Dependencies
 	options      *Options
 	ctx          context.Context
@@ -139,6 +143,28 @@ func (s *Server) listStoredVolumes() (err error) {
 	}
 	s.table.hasListedVolumes = true
 	return nil
+}
+
+// HandOver asks the planner to replace the server's open volumes, which take appends meanwhile, and waits up to timeout for that.
+// Otherwise all open volumes may close at once in a small cluster, and writes wait until the planner has noticed the exit.
+func (s *Server) HandOver(timeout time.Duration) {
+	s.isStopping.Store(true)
+	s.table.mutex.Lock()
+	s.table.recordStatusChange()
+	s.table.mutex.Unlock()
+	hasOpenVolume := func() bool {
+		s.table.mutex.Lock()
+		defer s.table.mutex.Unlock()
+		for _, v := range s.table.volumes {
+			if v.isOpenInMap() {
+				return true
+			}
+		}
+		return false
+	}
+	for deadline := s.runtime.Now() + timeout; s.runtime.Now() < deadline && hasOpenVolume(); {
+		s.runtime.Sleep(handOverPollInterval)
+	}
 }
 
 // Shutdown seals every replica, and waits up to timeout for their catalogs, so

@@ -38,7 +38,7 @@ func (s *Server) buildStatus(request *storagerpc.StatusRequest) storagerpc.Statu
 	status := storagerpc.Status{
 		BootID: s.dependencies.BootID, Sequence: s.table.statusCount, Ready: s.table.clusterMap != nil, MapVersion: s.table.getMapVersion(),
 		CapacityBytes: s.table.space.capacityBytes, FreeBytes: s.table.space.freeBytes, HeadroomBytes: s.table.space.headroomBytes, ScrubPeriod: s.options.ScrubPeriod,
-		RepairHeadroomBytes: s.table.space.getRepairHeadroomBytes(), RefillBytes: s.table.space.refillBytes,
+		RepairHeadroomBytes: s.table.space.getRepairHeadroomBytes(), RefillBytes: s.table.space.refillBytes, Stopping: s.isStopping.Load(),
 	}
 	now := s.runtime.Now()
 	if err := s.health.getFailure(now); err != nil {

@@ -28,13 +28,13 @@ type declarations struct {
 	Methods map[string][2]string `json:"methods,omitempty"`
 	// ErrorCodes is sorted.
 	ErrorCodes []string `json:"error_codes,omitempty"`
-	// Enumerations has the constants of each encoded type that iota numbers, by "package.Type".
+	// Enumerations has the constants of each encoded type that iota numbers, by "package.Type = EXPRESSION" for each block.
 	Enumerations map[string]enumeration `json:"enumerations,omitempty"`
 }
 
 type enumeration struct {
-	// FirstValue is the expression of Names[0].
-	FirstValue string   `json:"first_value"`
+	// firstValue is the expression of Names[0].
+	firstValue string
 	Names      []string `json:"names"`
 	// Since has N for each constant whose comment says "Since version N".
 	Since map[string]string `json:"-"`
@@ -60,7 +60,7 @@ func readSourceDeclarations(t *testing.T, schemas schemaSet) declarations {
 		require.NoError(t, err)
 		for _, declaration := range file.Decls {
 			if typeName, constants := readEnumeration(declaration); schemas[qualifyName(packageName, typeName)].Underlying != "" {
-				found.Enumerations[qualifyName(packageName, typeName)] = constants
+				found.Enumerations[qualifyName(packageName, typeName)+" = "+constants.firstValue] = constants
 			}
 		}
 		return nil
@@ -86,7 +86,7 @@ func readEnumeration(declaration ast.Decl) (typeName string, constants enumerati
 	if first.Type == nil || !strings.Contains(types.ExprString(first.Values[0]), "iota") {
 		return "", constants
 	}
-	constants = enumeration{FirstValue: types.ExprString(first.Values[0]), Since: map[string]string{}}
+	constants = enumeration{firstValue: types.ExprString(first.Values[0]), Since: map[string]string{}}
 	for index, specification := range block.Specs {
 		constant := specification.(*ast.ValueSpec)
 		if name := constant.Names[0].Name; index > 0 && len(constant.Values) > 0 || strings.HasSuffix(name, "Count") { // It is not a value of the type.

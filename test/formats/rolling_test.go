@@ -87,7 +87,7 @@ func (c *rollingCheck) checkEnumerations() {
 		isMoved := func(name string) bool {
 			return slices.Contains(current.Names, name) && slices.Index(current.Names, name) != slices.Index(previous.Names, name)
 		}
-		if !exists || current.FirstValue != previous.FirstValue || len(current.Names) < len(previous.Names) || slices.ContainsFunc(previous.Names, isMoved) {
+		if !exists || len(current.Names) < len(previous.Names) || slices.ContainsFunc(previous.Names, isMoved) {
 			c.addProblem("the constants of %s have other values; a new one goes at the end", typeName)
 			continue
 		}
@@ -134,7 +134,7 @@ func TestSourceRunsBesideThePreviousRelease(t *testing.T) {
 }
 
 func TestRollingCheckNamesEachMistake(t *testing.T) {
-	const method, change, request, kind = "controller.execute", "controllerrpc.Change", "clustermap.Request", "controllerrpc.ChangeKind"
+	const method, change, request, kind = "controller.execute", "controllerrpc.Change", "clustermap.Request", "controllerrpc.ChangeKind = iota + 1"
 	previous := readSourceRelease(t)
 	require.Equal(t, [2]string{"controllerrpc.Request", "controllerrpc.Reply"}, previous.Methods[method])
 	nextVersion := fmt.Sprint(previous.ProtocolVersion + 1)

@@ -17,6 +17,9 @@ const (
 	maxPushBurst = 8
 )
 
+// MaxPushDelay is the time after its publication within which a map has normally reached every follower.
+const MaxPushDelay = pushInterval + 50*time.Millisecond
+
 // distributor passes the maps of a metadata server on to its followers.
 type distributor struct {
 	watcher  *Watcher

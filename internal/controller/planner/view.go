@@ -52,7 +52,7 @@ func (s *serverState) hasFailed() bool { return s.isDown() || s.status != nil &&
 func (s *serverState) isOffline() bool { return s.isDown() || !s.isReady() && s.hasFailedDisk() }
 
 func (s *serverState) acceptsVolumes() bool {
-	return s.isHealthy() && !s.Draining && s.status.FreeBytes > 0
+	return s.isHealthy() && !s.Draining && !s.status.Stopping && s.status.FreeBytes > 0
 }
 
 func (s *serverState) getAvailableBytes() int64 { return s.status.FreeBytes + s.status.HeadroomBytes }

@@ -27,6 +27,7 @@ import (
 	"tenure/internal/metadata/breaker"
 	"tenure/internal/metadata/collector"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage"
 	"tenure/internal/storage/extent"
 )
@@ -39,6 +40,9 @@ const patchStorageTimeout = 2 * time.Second
 
 // markStoreTimeout limits a stopping owner's wait for the backend to store the marks of cache hits.
 const markStoreTimeout = 3 * time.Second
+
+// volumeHandOverTimeout limits a stopping storage server's wait for the replacement of its open volumes, which needs two other hosts.
+const volumeHandOverTimeout = time.Second
 
 // Environment is a node's identity and its access to the cluster.
 type Environment struct {
@@ -150,6 +154,7 @@ type Metadata struct {
 	Server     *metadata.Server
 	Controller *controller.Controller
 	Collector  *collector.Collector
+	runtime    sched.Runtime
 	Archiver   *archiver.Archiver
 }
 
@@ -163,7 +168,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 			started.PrepareMap(known, next)
 		}
 	}
-	started := &Metadata{Follower: StartFollower(ctx, environment, options)}
+	started := &Metadata{Follower: StartFollower(ctx, environment, options), runtime: environment.Endpoint.Runtime}
 	store.Start(ctx, started.Watcher, environment.Node.Name)
 	if environment.BackendClient != nil {
 		store.StartPacketChecks(ctx, started.Watcher, environment.Node.Name, environment.BackendClient.GetDirectory().ListFirstReplicas)
@@ -231,7 +236,10 @@ func startPublisher(ctx context.Context, environment Environment, watcher cluste
 // Stop hands the server's shards over within timeout, and then stores what their next owners need. Call it before the process exits.
 func (m *Metadata) Stop(timeout time.Duration) error {
 	defer m.Collector.Stop(markStoreTimeout)
-	return m.Controller.Stop(timeout)
+	err := m.Controller.Stop(timeout)
+	// Meanwhile a gateway with an older map gets the version to read, where a refused connection would tell it nothing.
+	m.runtime.Sleep(mapstore.MaxPushDelay)
+	return err
 }
 
 // getPatchExtentOptions returns the options with which an owner reads and writes the bodies of patched objects.
@@ -286,6 +294,12 @@ func StartStorage(ctx context.Context, environment Environment, disk storage.Dis
 		Node: environment.Node, BootID: bootID, Disk: diskIdentity, Server: started.Server, Exit: environment.Exit,
 	})
 	return started
+}
+
+// Stop moves the writes to other servers, and then seals the replicas within timeout. Call it before the process exits.
+func (s *Storage) Stop(timeout time.Duration) {
+	s.Server.HandOver(volumeHandOverTimeout)
+	s.Server.Shutdown(timeout)
 }
 
 // Gateway is a running gateway, without a front end.

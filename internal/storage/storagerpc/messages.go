@@ -153,7 +153,9 @@ type Status struct {
 	// Sequence orders the statuses of one boot.
 	Sequence uint64
 	// Ready is set once the server has read a map that lists BootID, and sealed the volumes in it.
-	Ready      bool
+	Ready bool
+	// Stopping is set while the process waits for its open volumes to be replaced, before it exits.
+	Stopping   bool `msg:",omitempty"`
 	MapVersion clustermap.Version
 	// CapacityBytes is the size of the disk, and FreeBytes what remains of it above the reserve.
 	CapacityBytes int64

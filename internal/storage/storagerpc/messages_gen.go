@@ -1104,70 +1104,88 @@ func (z SealRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 16
-	// string "BootID"
-	o = append(o, 0xde, 0x0, 0x10, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
-	o = msgp.AppendUint64(o, uint64(z.BootID))
-	// string "Sequence"
-	o = append(o, 0xa8, 0x53, 0x65, 0x71, 0x75, 0x65, 0x6e, 0x63, 0x65)
-	o = msgp.AppendUint64(o, z.Sequence)
-	// string "Ready"
-	o = append(o, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x79)
-	o = msgp.AppendBool(o, z.Ready)
-	// string "MapVersion"
-	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.MapVersion))
-	// string "CapacityBytes"
-	o = append(o, 0xad, 0x43, 0x61, 0x70, 0x61, 0x63, 0x69, 0x74, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.CapacityBytes)
-	// string "FreeBytes"
-	o = append(o, 0xa9, 0x46, 0x72, 0x65, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.FreeBytes)
-	// string "HeadroomBytes"
-	o = append(o, 0xad, 0x48, 0x65, 0x61, 0x64, 0x72, 0x6f, 0x6f, 0x6d, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.HeadroomBytes)
-	// string "RepairHeadroomBytes"
-	o = append(o, 0xb3, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72, 0x48, 0x65, 0x61, 0x64, 0x72, 0x6f, 0x6f, 0x6d, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.RepairHeadroomBytes)
-	// string "RefillBytes"
-	o = append(o, 0xab, 0x52, 0x65, 0x66, 0x69, 0x6c, 0x6c, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.RefillBytes)
-	// string "UsedBytes"
-	o = append(o, 0xa9, 0x55, 0x73, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.UsedBytes)
-	// string "ListedVolumeCount"
-	o = append(o, 0xb1, 0x4c, 0x69, 0x73, 0x74, 0x65, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.ListedVolumeCount)
-	// string "DiskError"
-	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
-	o = msgp.AppendString(o, z.DiskError)
-	// string "ScrubAge"
-	o = append(o, 0xa8, 0x53, 0x63, 0x72, 0x75, 0x62, 0x41, 0x67, 0x65)
-	o = msgp.AppendDuration(o, z.ScrubAge)
-	// string "ScrubPeriod"
-	o = append(o, 0xab, 0x53, 0x63, 0x72, 0x75, 0x62, 0x50, 0x65, 0x72, 0x69, 0x6f, 0x64)
-	o = msgp.AppendDuration(o, z.ScrubPeriod)
-	// string "Volumes"
-	o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
-	for za0001 := range z.Volumes {
-		o, err = z.Volumes[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Volumes", za0001)
-			return
-		}
+	// check for omitted fields
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
+	_ = zb0001Mask
+	if z.Stopping == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Handovers"
-	o = append(o, 0xa9, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x76, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Handovers)))
-	for za0002 := range z.Handovers {
-		// map header, size 2
-		// string "Volume"
-		o = append(o, 0x82, 0xa6, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65)
-		o = msgp.AppendUint32(o, uint32(z.Handovers[za0002].Volume))
-		// string "Unreadable"
-		o = append(o, 0xaa, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x64, 0x61, 0x62, 0x6c, 0x65)
-		o = msgp.AppendBool(o, z.Handovers[za0002].Unreadable)
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "BootID"
+		o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+		o = msgp.AppendUint64(o, uint64(z.BootID))
+		// string "Sequence"
+		o = append(o, 0xa8, 0x53, 0x65, 0x71, 0x75, 0x65, 0x6e, 0x63, 0x65)
+		o = msgp.AppendUint64(o, z.Sequence)
+		// string "Ready"
+		o = append(o, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x79)
+		o = msgp.AppendBool(o, z.Ready)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Stopping"
+			o = append(o, 0xa8, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x69, 0x6e, 0x67)
+			o = msgp.AppendBool(o, z.Stopping)
+		}
+		// string "MapVersion"
+		o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.MapVersion))
+		// string "CapacityBytes"
+		o = append(o, 0xad, 0x43, 0x61, 0x70, 0x61, 0x63, 0x69, 0x74, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.CapacityBytes)
+		// string "FreeBytes"
+		o = append(o, 0xa9, 0x46, 0x72, 0x65, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.FreeBytes)
+		// string "HeadroomBytes"
+		o = append(o, 0xad, 0x48, 0x65, 0x61, 0x64, 0x72, 0x6f, 0x6f, 0x6d, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.HeadroomBytes)
+		// string "RepairHeadroomBytes"
+		o = append(o, 0xb3, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72, 0x48, 0x65, 0x61, 0x64, 0x72, 0x6f, 0x6f, 0x6d, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.RepairHeadroomBytes)
+		// string "RefillBytes"
+		o = append(o, 0xab, 0x52, 0x65, 0x66, 0x69, 0x6c, 0x6c, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.RefillBytes)
+		// string "UsedBytes"
+		o = append(o, 0xa9, 0x55, 0x73, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.UsedBytes)
+		// string "ListedVolumeCount"
+		o = append(o, 0xb1, 0x4c, 0x69, 0x73, 0x74, 0x65, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.ListedVolumeCount)
+		// string "DiskError"
+		o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
+		o = msgp.AppendString(o, z.DiskError)
+		// string "ScrubAge"
+		o = append(o, 0xa8, 0x53, 0x63, 0x72, 0x75, 0x62, 0x41, 0x67, 0x65)
+		o = msgp.AppendDuration(o, z.ScrubAge)
+		// string "ScrubPeriod"
+		o = append(o, 0xab, 0x53, 0x63, 0x72, 0x75, 0x62, 0x50, 0x65, 0x72, 0x69, 0x6f, 0x64)
+		o = msgp.AppendDuration(o, z.ScrubPeriod)
+		// string "Volumes"
+		o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
+		for za0001 := range z.Volumes {
+			o, err = z.Volumes[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Volumes", za0001)
+				return
+			}
+		}
+		// string "Handovers"
+		o = append(o, 0xa9, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x76, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Handovers)))
+		for za0002 := range z.Handovers {
+			// map header, size 2
+			// string "Volume"
+			o = append(o, 0x82, 0xa6, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65)
+			o = msgp.AppendUint32(o, uint32(z.Handovers[za0002].Volume))
+			// string "Unreadable"
+			o = append(o, 0xaa, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x64, 0x61, 0x62, 0x6c, 0x65)
+			o = msgp.AppendBool(o, z.Handovers[za0002].Unreadable)
+		}
 	}
 	return
 }
@@ -1210,6 +1228,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Ready, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ready")
+				return
+			}
+		case "Stopping":
+			z.Stopping, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stopping")
 				return
 			}
 		case "MapVersion":
@@ -1375,7 +1399,7 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 3 + 7 + msgp.Uint64Size + 9 + msgp.Uint64Size + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 20 + msgp.Int64Size + 12 + msgp.Int64Size + 10 + msgp.Int64Size + 18 + msgp.IntSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 8 + msgp.ArrayHeaderSize
+	s = 3 + 7 + msgp.Uint64Size + 9 + msgp.Uint64Size + 6 + msgp.BoolSize + 9 + msgp.BoolSize + 11 + msgp.Uint64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 20 + msgp.Int64Size + 12 + msgp.Int64Size + 10 + msgp.Int64Size + 18 + msgp.IntSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Volumes {
 		s += z.Volumes[za0001].Msgsize()
 	}
