@@ -65,7 +65,8 @@ func (c *cluster) checkSafeToStop(n *node) error {
 		isServerBusy := func(server controllerrpc.StorageStatus) bool {
 			return !server.Reachable || server.IncompleteVolumeCount > 0 || server.Server.Name == n.name && server.StopRisk != ""
 		}
-		if len(status.Members) != c.scenario.MetadataCount || slices.ContainsFunc(status.Members, isMemberBusy) || slices.ContainsFunc(status.StorageServers, isServerBusy) {
+		if len(status.Members) != c.scenario.MetadataCount || slices.ContainsFunc(status.Members, isMemberBusy) ||
+			slices.ContainsFunc(status.StorageServers, isServerBusy) {
 			return fmt.Errorf("%s is not safe to stop: %+v", n.name, status)
 		}
 		return nil

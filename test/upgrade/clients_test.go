@@ -32,7 +32,7 @@ const (
 	writeInterval = 50 * time.Millisecond
 )
 
-// newBalancedClient returns an SDK client with the default retries. It dials the gateways in turn until one accepts, as with a name that has all their addresses.
+// newBalancedClient returns an SDK client with the default retries. It dials the gateways in turn until one accepts, as for a name with all their addresses.
 func (f *fixture) newBalancedClient() *s3.Client {
 	var dialCount atomic.Int64
 	endpoints := f.GetEndpoints()
@@ -167,7 +167,9 @@ func (s *clientState) addUpload(first *s3.Client, name string) {
 	ctx, bucket, key, checkCount := s.t.Context(), aws.String(bucketName), aws.String(name+"-upload"), 0
 	upload, err := first.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: key})
 	require.NoError(s.t, err)
-	part, err := first.UploadPart(ctx, &s3.UploadPartInput{Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: aws.Int32(1), Body: strings.NewReader(name)})
+	part, err := first.UploadPart(ctx, &s3.UploadPartInput{
+		Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: aws.Int32(1), Body: strings.NewReader(name),
+	})
 	require.NoError(s.t, err)
 	s.checks = append(s.checks, func(client *s3.Client) {
 		if checkCount++; checkCount <= len(s.GetEndpoints()) {

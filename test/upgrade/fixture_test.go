@@ -26,7 +26,7 @@ import (
 )
 
 var previousBinary = flag.String("previous-binary", os.Getenv("TENURE_PREVIOUS_BINARY"),
-	"the absolute path of the previous release, from which the cluster rolls to this tree; by default it rolls from this tree to a build that claims the next version")
+	"the absolute path of the previous release, from which to roll to this tree; the default is from this tree to a build that claims the next version")
 
 const (
 	rangeVariable = "TENURE_TEST_CLUSTER_VERSIONS"

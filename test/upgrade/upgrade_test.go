@@ -76,7 +76,8 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 
 	verifier.RecordEvent("forward")
 	f.rollCluster(order, f.next, f.previous, [2]string{"metadata-2", "storage-1"}, state)
-	require.Contains(t, f.requireCommand(f.next, "status"), fmt.Sprintf("upgrade from cluster version %d to %d is unfinished", f.previous.maxVersion, f.next.maxVersion))
+	warning := fmt.Sprintf("upgrade from cluster version %d to %d is unfinished", f.previous.maxVersion, f.next.maxVersion)
+	require.Contains(t, f.requireCommand(f.next, "status"), warning)
 	f.requireRefusal(f.previous, "cannot finalize", "upgrade", "finalize", "--yes")
 	f.requireFormat(f.previous.maxVersion)
 

@@ -87,7 +87,7 @@ func (t *Tracker) Activate(version Version) error {
 	return nil
 }
 
-// AcceptOffer is Activate for the Offer of an authenticated peer. It returns a *MismatchError unless both processes support the higher of their active versions.
+// AcceptOffer is Activate for the Offer of an authenticated peer. Both must support the higher of their active versions.
 func (t *Tracker) AcceptOffer(peer Offer) error {
 	local, active := t.options.Supported, max(t.GetActive(), peer.Active)
 	mismatch := &MismatchError{Local: local, Peer: peer.Supported, Active: active}

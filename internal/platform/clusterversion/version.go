@@ -84,6 +84,6 @@ func describeUnsupported(subject string, supported Range, active Version) string
 		return fmt.Sprintf("%s is too old: it supports cluster %s, and version %d is active; install a release that supports version %d",
 			subject, supported, active, active)
 	}
-	return fmt.Sprintf("%s is too new: it supports cluster %s, and version %d is active; first upgrade every node to a release that supports versions %d and %d, "+
-		"and run 'tenure upgrade finalize'", subject, supported, active, active, active+1)
+	return fmt.Sprintf("%s is too new: it supports cluster %s, and version %d is active; first upgrade every node to a release that supports "+
+		"versions %d and %d, and run 'tenure upgrade finalize'", subject, supported, active, active, active+1)
 }
