@@ -1,6 +1,7 @@
 package bazel_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -103,7 +104,9 @@ func measureWorkload(b *testing.B, measured target, load workload, workers []*wo
 		group.Go(func() error {
 			for callTime := time.Now(); callTime.Sub(startTime) < *workloadDuration; callTime = time.Now() {
 				count, size, err := load.run(active)
-				if err != nil {
+				if errors.Is(err, io.EOF) {
+					break
+				} else if err != nil {
 					return err
 				}
 				mutex.Lock()
@@ -119,6 +122,7 @@ func measureWorkload(b *testing.B, measured target, load workload, workers []*wo
 		microseconds := (cpuSeconds - initialSeconds[role]) * 1e6 / float64(blobCount)
 		totalMicroseconds, details = totalMicroseconds+microseconds, append(details, fmt.Sprintf("%s %.1f", role, microseconds))
 	}
+	require.NotEmpty(b, latencies, "%s has too few uploads before it; raise -duration", load.name)
 	slices.Sort(latencies)
 	fmt.Printf("\nresult %-28s %-18s %8.0f blobs/s %5.0f MB/s  p50 %4d ms  p99 %4d ms  %.1f cores  %6.1f us/blob (%s)\n",
 		strings.TrimPrefix(b.Name(), "BenchmarkCaches/"), load.name, float64(blobCount)/seconds, float64(byteCount)/seconds/1e6,

@@ -44,10 +44,8 @@ func startFixture(t testing.TB, options localcluster.Options) *fixture {
 	options.HasGRPC = true
 	f := &fixture{Cluster: clustertest.Start(t, options), t: t}
 	f.authorization = "Bearer " + f.Config.S3.AccessKey + ":" + f.Config.S3.SecretKey
-	if f.Config.S3.CertificateFile == "" {
-		f.s3 = f.NewClient(bucketName)
-		f.runCommand("rule set cache bazel-cache")
-	}
+	f.s3 = f.NewClient(bucketName)
+	f.runCommand("rule set cache bazel-cache")
 	return f
 }
 

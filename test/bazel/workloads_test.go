@@ -3,6 +3,7 @@ package bazel_test
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -17,7 +18,7 @@ import (
 const (
 	// A batch has batchCount blobs, unless they exceed the size that Tenure advertises.
 	batchCount, batchBytes = 100, 3 << 20
-	findCount              = 1000
+	findCount              = 500
 	maxBlobBytes           = 10_000_000
 )
 
@@ -34,9 +35,11 @@ type worker struct {
 	// arena holds the blobs of the current call.
 	arena                     []byte
 	realDigests, smallDigests []*remote.Digest
+	// foundCount is the number of smallDigests that findStoredOnce has asked for.
+	foundCount int
 }
 
-// workload is one kind of call. run makes one, checks its answer, and returns the number and the bytes of its blobs.
+// workload is one kind of call. run makes one, checks its answer, and returns the number and the bytes of its blobs, or io.EOF.
 type workload struct {
 	name string
 	run  func(*worker) (blobCount int, byteCount int64, err error)
@@ -51,7 +54,9 @@ var workloads = []workload{
 	{"single-upload", (*worker).uploadSingle},
 	{"single-read", (*worker).readSingle},
 	{"batch-read", (*worker).readBatch},
-	{"find-missing", (*worker).findMissing},
+	{"find-new", func(w *worker) (int, int64, error) { return w.findMissing(nil) }},
+	{"find-stored-once", (*worker).findStoredOnce},
+	{"find-stored-again", (*worker).findStoredAgain},
 }
 
 // drawSize is log-uniform within each range of sizeShares.
@@ -140,16 +145,30 @@ func (w *worker) readBatch() (blobCount int, byteCount int64, err error) {
 	return len(digests), byteCount, err
 }
 
-// findMissing asks for stored blobs and new ones in turn.
-func (w *worker) findMissing() (blobCount int, byteCount int64, err error) {
-	var digests []*remote.Digest
-	for range findCount / 2 {
+// findStoredOnce asks for each blob for the first time, so no owner has its index entry in a cache.
+func (w *worker) findStoredOnce() (blobCount int, byteCount int64, err error) {
+	digests := w.smallDigests[w.foundCount:min(w.foundCount+findCount, len(w.smallDigests))]
+	if w.foundCount += len(digests); len(digests) == 0 {
+		return 0, 0, io.EOF
+	}
+	return w.findMissing(digests)
+}
+
+func (w *worker) findStoredAgain() (blobCount int, byteCount int64, err error) {
+	count := min(findCount, w.foundCount)
+	return w.findMissing(w.smallDigests[w.random.IntN(w.foundCount-count+1):][:count])
+}
+
+// findMissing asks for stored, or for new blobs if that is nil.
+func (w *worker) findMissing(stored []*remote.Digest) (blobCount int, byteCount int64, err error) {
+	digests := stored
+	for stored == nil && len(digests) < findCount {
 		w.arena = w.arena[:0]
-		digests = append(digests, w.drawDigest(w.smallDigests), reapitest.ComputeDigest(w.generateBlob(16)))
+		digests = append(digests, reapitest.ComputeDigest(w.generateBlob(16)))
 	}
 	missing, err := w.FindMissing(digests...)
-	if err == nil && (len(missing) != findCount/2 || slices.ContainsFunc(missing, func(digest *remote.Digest) bool { return digest.GetSizeBytes() != 16 })) {
-		err = fmt.Errorf("%d blobs are missing, expected the %d new ones", len(missing), findCount/2)
+	if err == nil && len(missing) != len(digests)-len(stored) {
+		err = fmt.Errorf("%d blobs are missing, expected %d", len(missing), len(digests)-len(stored))
 	}
-	return findCount, 0, err
+	return len(digests), 0, err
 }
