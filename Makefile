@@ -21,12 +21,11 @@ export RAPID_SEED ?= 1
 CLIENT_TOOLS ?= $(CURDIR)/.tools/clients
 HTTP_CLIENT_TOOLS ?= $(CURDIR)/.tools/clients-http
 BUILD_TOOLS ?= $(CURDIR)/.tools/clients-build
-BAZEL_TOOLS ?= $(CURDIR)/.tools/clients-bazel
 HELM_TOOLS ?= $(CURDIR)/.tools/helm
 ARCHIVE_TOOLS ?= $(CURDIR)/.tools/clients-archive
-BUILD_TOOL_PATH = $(BUILD_TOOLS)/npm/bin:$(BUILD_TOOLS)/bazel/bin:$(BUILD_TOOLS)/nix/bin
+BUILD_TOOL_PATH = $(BUILD_TOOLS)/npm/bin:$(BUILD_TOOLS)/bazel/bin:$(BUILD_TOOLS)/nix/bin:$(BUILD_TOOLS)/turbo/bin
 
-.PHONY: test-integration test-simulation test-clusters test-scenarios test-race-units test-race-clusters
+.PHONY: test-bazel-remote test-integration test-simulation test-clusters test-scenarios test-race-units test-race-clusters
 .PHONY: test-chart test-known-issues test-clients test-faults simulate test-mutants release test-release test-models bench build build-race test test-race lint format generate check-generated fuzz clean help
 
 build: ## Build bin/tenure
@@ -59,13 +58,17 @@ test-race-clusters: build-race
 build-race:
 	CGO_ENABLED=1 go build -race -buildvcs=false -o bin/race/tenure ./cmd/tenure
 
-test-clients: $(CLIENT_TOOLS)/installed $(HTTP_CLIENT_TOOLS)/installed $(BUILD_TOOLS)/installed $(ARCHIVE_TOOLS)/installed ## Run the tools of docs/clients.md (needs micromamba, cc, curl and haproxy)
+test-clients: $(BUILD_TOOLS)/bazel9/installed $(BUILD_TOOLS)/turbo/installed
+test-clients: $(CLIENT_TOOLS)/installed $(HTTP_CLIENT_TOOLS)/installed $(BUILD_TOOLS)/installed $(ARCHIVE_TOOLS)/installed ## Run the tools of docs/clients.md (needs micromamba, cc, curl, docker-registry and haproxy)
 	$(CLIENT_TOOLS)/tools/bin/mypy --strict --ignore-missing-imports --cache-dir=/dev/null test/clients/testdata scripts/*.py scripts/deploy/*.py
 	PATH="$(CLIENT_TOOLS)/tools/bin:$(CLIENT_TOOLS)/aws/bin:$(HTTP_CLIENT_TOOLS)/tools/bin:$(HTTP_CLIENT_TOOLS)/gradle/bin:$(BUILD_TOOL_PATH):$(ARCHIVE_TOOLS)/bin:$$PATH:/usr/sbin" \
-		go test $(TEST_PARALLELISM) ./test/clients -count=1 -clients
+		go test $(TEST_PARALLELISM) ./test/clients -count=1 -clients -bazel9-directory $(BUILD_TOOLS)/bazel9/bin
 
 test-chart: $(HELM_TOOLS)/installed ## Render the Helm chart, and run its pods as processes (needs micromamba)
 	go test ./test/deploy -count=1 -helm $(HELM_TOOLS)/bin/helm
+
+test-bazel-remote: $(BUILD_TOOLS)/bazel-remote ## Check the recorded answers of bazel-remote, with which test/bazel compares Tenure's
+	go test ./test/bazel -count=1 -run BazelRemote -bazel-remote $<
 
 test-faults: ## Run every fault scenario on each of 20 clusters of real processes, and print the count of each kind
 	go test ./test/faults -count=1 -timeout 0 -v -parallel 6 -seed-count 20
@@ -127,27 +130,22 @@ $(HTTP_CLIENT_TOOLS)/installed:
 	micromamba create -y -q -p $(HTTP_CLIENT_TOOLS)/gradle -c conda-forge gradle=9.3.1
 	touch $@
 
-# The tests build offline with a WORKSPACE file, which Bazel 9 no longer reads.
 $(BUILD_TOOLS)/installed:
 	micromamba create -y -q -p $(BUILD_TOOLS)/bazel -c conda-forge bazel=7.7.1
 	micromamba create -y -q -p $(BUILD_TOOLS)/npm -c conda-forge nodejs=24.16.0
 	micromamba create -y -q -p $(BUILD_TOOLS)/nix -c conda-forge nix=2.3.16
 	touch $@
 
-$(BAZEL_TOOLS)/installed:
-	micromamba create -y -q -p $(BAZEL_TOOLS)/bazel9 -c conda-forge bazel=9.0.0
+$(BUILD_TOOLS)/bazel9/installed:
+	micromamba create -y -q -p $(BUILD_TOOLS)/bazel9 -c conda-forge bazel=9.0.0
 	touch $@
 
-$(BAZEL_TOOLS)/bazel-remote:
-	CGO_ENABLED=1 GOBIN=$(BAZEL_TOOLS) go install github.com/buchgr/bazel-remote/v2@v2.6.4
-
-$(HELM_TOOLS)/installed:
-	micromamba create -y -q -p $(HELM_TOOLS) -c conda-forge kubernetes-helm=4.2.0
+$(BUILD_TOOLS)/turbo/installed: $(BUILD_TOOLS)/installed
+	PATH="$(BUILD_TOOLS)/npm/bin:$$PATH" npm install --global --silent --prefix $(BUILD_TOOLS)/turbo turbo@2.11.13
 	touch $@
 
-$(ARCHIVE_TOOLS)/installed:
-	micromamba create -y -q -p $(ARCHIVE_TOOLS) -c conda-forge minio-server=2025.01.20.14.49.07
-	touch $@
+$(BUILD_TOOLS)/bazel-remote:
+	CGO_ENABLED=1 GOBIN=$(BUILD_TOOLS) go install github.com/buchgr/bazel-remote/v2@v2.6.4
 
 $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

@@ -71,6 +71,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Revoking a key or a public prefix](revocation.md)
 - [Credentials for each CI job](job-credentials.md)
 - [Verifying that a key names its bytes](verified-content.md)
+- [Bazel's cache](bazel-cache.md)
 - [Basic authentication and anonymous reads](plain-http-clients.md)
 - [Naming the writer of each version in four bytes](writer-ids.md)
 - [Limits of decoders](decoding-limits.md)

@@ -42,7 +42,7 @@ func startFixture(t *testing.T, edits ...func(*config.Config)) *fixture {
 		t.Skip("run `make test-clients`")
 	}
 	t.Parallel()
-	options := localcluster.Options{Configure: func(settings *config.Config) {
+	options := localcluster.Options{HasGRPC: true, Configure: func(settings *config.Config) {
 		for _, edit := range edits {
 			edit(settings)
 		}
@@ -58,6 +58,7 @@ func startFixture(t *testing.T, edits ...func(*config.Config)) *fixture {
 		"PATH=" + filepath.Join(f.directory, "bin") + ":" + scriptDirectory + ":" + os.Getenv("PATH"), "TENURE_CONFIG=" + f.ConfigPath, "LANG=C.UTF-8", "HOME=" + f.directory, "AWS_EC2_METADATA_DISABLED=true", "CHECKPOINT_DISABLE=1",
 		"PIP_DISABLE_PIP_VERSION_CHECK=1", "MC_UPDATE=off", "npm_config_update_notifier=false",
 		"AWS_ENDPOINT_URL=" + f.endpoint, "NPM_ENDPOINT_URL=" + f.endpoint, "AWS_REGION=us-east-1",
+		"BAZEL_CACHE_URL=grpc://" + f.GetGRPCEndpoints()[0], "TURBO_TELEMETRY_DISABLED=1", "TURBO_NO_UPDATE_NOTIFIER=1",
 		"AWS_ACCESS_KEY_ID=" + f.Config.S3.AccessKey, "AWS_SECRET_ACCESS_KEY=" + f.Config.S3.SecretKey,
 	}
 	require.NoError(t, os.Mkdir(filepath.Join(f.directory, "bin"), 0o700))

@@ -101,10 +101,10 @@ func TestBazelWithACredentialHelperAndVerifiedContent(t *testing.T) {
 		f.copyTestData("bazel/" + name)
 	}
 	f.writeFile("token", []byte(f.issuer.CreateToken(oidctest.NewGitHubClaims("", "8812"))))
-	f.runScript("tenure rule set cache/main/bazel/cas/ content-addressed; mv bazel first; cp -r first second")
+	f.runScript("tenure rule set cache/main/ bazel-cache; mv bazel first; cp -r first second")
 	build := `token_file=$HOME/token; bazel() { command bazel --batch --output_base="$PWD.output" "$@"; }; trap 'chmod -R u+w "$PWD.output"' EXIT` + "\n" +
 		readPageSnippet(t, "jobs.md", "Bazel")
 	require.NotContains(t, f.runScript("cd first; "+build), "remote cache hit")
-	require.Contains(t, f.runScript("cd second; "+build), "2 remote cache hit")
-	require.Regexp(t, `[1-9]\d* objects.* read the 0 `, f.runScript("tenure rule check cache/main/bazel/cas/"))
+	require.Contains(t, f.runScript("cd second; BAZEL_CACHE_URL=$AWS_ENDPOINT_URL/cache/main\n"+build), "2 remote cache hit")
+	require.Regexp(t, `[1-9]\d* objects.* read the 0 `, f.runScript("tenure rule check cache/main/cas/"))
 }

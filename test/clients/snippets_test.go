@@ -22,12 +22,13 @@ echo "${0##*/} $*" >>calls
 // A user's shell has no -e, so a snippet itself must stop at a failed command, and report it.
 func TestShellSnippetsStopAtAFailure(t *testing.T) {
 	directory := t.TempDir()
-	for _, tool := range strings.Fields("aws bazel ccache copy_bucket.py curl mc nix npm pip publish_npm.py publish_wheel.py rclone restic s3cmd s5cmd sccache tenure") {
+	const tools = "aws bazel ccache copy_bucket.py curl mc nix npm pip publish_npm.py publish_wheel.py rclone restic s3cmd s5cmd sccache tenure turbo"
+	for tool := range strings.FieldsSeq(tools) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, tool), []byte(failingTool), 0o700))
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "runner-secret.txt"), nil, 0o600))
 	failureCount := 0
-	for _, page := range []string{"clients.md", "migration.md", "patches.md"} {
+	for _, page := range []string{"bazel.md", "clients.md", "migration.md", "patches.md"} {
 		for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readPage(t, page), -1) {
 			for failingCall := 1; ; failingCall++ {
 				require.NoError(t, os.WriteFile(filepath.Join(directory, "calls"), nil, 0o600))
