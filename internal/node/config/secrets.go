@@ -86,7 +86,7 @@ func ReadSecretFile(path string) (string, error) {
 }
 
 func normalizeSecret(text string) string {
-	return strings.TrimSpace(strings.ReplaceAll(strings.TrimPrefix(text, byteOrderMark), "\r\n", "\n"))
+	return strings.TrimSpace(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(strings.TrimPrefix(text, byteOrderMark)))
 }
 
 // WriteSecrets creates directory with a file for each secret that c uses, and returns their names. It replaces no file.

@@ -35,6 +35,7 @@ func TestSecretFilesAreReadAsPeopleSaveThem(t *testing.T) {
 	for name, convert := range map[string]func(string) string{
 		"no newline": strings.TrimSpace,
 		"Windows":    func(text string) string { return byteOrderMark + strings.ReplaceAll(text, "\n", "\r\n") },
+		"CR":         func(text string) string { return strings.ReplaceAll(text, "\n", "\r") },
 		"padding":    func(text string) string { return "\n" + text + " \n\n" },
 	} {
 		expected, path := saveWithSecretsDirectory(t)
