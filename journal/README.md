@@ -32,6 +32,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 ## Identity, restores and losses
 
 - [Names, disks and creations](identity.md)
+- [Nodes without a table, secrets in files, and a read-only status](joined-nodes.md)
 - [Lost data](lost-data.md)
 - [A restore is a new cluster](explicit-restore.md)
 - [Recovery is a command on stopped disks](explicit-recovery.md)

@@ -20,7 +20,9 @@ import (
 
 const (
 	joinRetryInterval = 500 * time.Millisecond
-	nameProbeTimeout  = 500 * time.Millisecond
+	nameProbeTimeout  = 2 * time.Second
+	// rosterReadCount allows for the handshakes of a starting process on a busy machine.
+	rosterReadCount = 3
 )
 
 // WaitForConfig repeats join.LoadConfig, since the nodes at addresses may start after this one. It returns nil, nil if it receives from signals.
@@ -73,7 +75,11 @@ func (p *process) readCurrentConfig() *config.Config {
 
 // checkNameIsFree refuses the name of a joined node that answers. The controller and the planner each compare only the names of one role (R23).
 func (p *process) checkNameIsFree() error {
-	for _, entry := range p.Roster.ReadList().Entries {
+	var list roster.List
+	for readCount := 0; readCount < rosterReadCount && !list.IsSettled; readCount++ {
+		list = p.Roster.ReadList()
+	}
+	for _, entry := range list.Entries {
 		if entry.HasLeft || entry.Node.Name != p.self.Name || entry.Node.Address == p.self.Address {
 			continue
 		}

@@ -50,7 +50,8 @@ func TestJoinedGatewayPreventsAnotherCreation(t *testing.T) {
 	f.unmountDisks(slices.Concat(f.GetProcesses(config.RoleStorage), f.GetProcesses(config.RoleBackend))...)
 	f.startStopped()
 	_, err := f.RunCommand("create", "--wait", "20s")
-	require.ErrorContains(t, err, "the cluster already exists on survivor")
+	require.ErrorContains(t, err, "the cluster already exists") // It names the survivor only if every backend server has started.
+	f.waitForProblem(admin.KindNodeNotReady, "the cluster already exists on survivor")
 
 	require.NoError(t, gateway.Terminate(clustertest.ReadyTimeout))
 	_, err = f.RunCommand("create")

@@ -12,6 +12,7 @@ import (
 
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/cluster/roster"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 )
@@ -70,13 +71,17 @@ func TestNodesComeAndGoUnderLoad(t *testing.T) {
 	clustertest.StartProcesses(t, append([]*localcluster.Process{steadyGateway, steadyServer, gateway, server}, cluster.Processes...)...)
 	finish := startVerification(t, cluster, steadyGateway, gateway)
 
+	hasAnnouncedExit := false
 	for round := 1; round <= *roundCount; round++ {
 		waitForShards(cluster, server)
 		require.NoError(t, gateway.Terminate(clustertest.ReadyTimeout))
 		require.NoError(t, server.Terminate(clustertest.ReadyTimeout))
 		require.NotContains(t, server.ReadLogTail(100), "the handover is incomplete")
-		require.Nil(t, cluster.GetAdminClient().ReadProgress().FindNode(gateway.Name))
-		cluster.WaitUntil("the stopped server is not listed", func() bool { return cluster.GetAdminClient().ReadProgress().FindNode(server.Name) == nil })
+		cluster.WaitUntil("the stopped nodes are not listed", func() bool {
+			entries, status := cluster.GetAdminClient().Roster.ReadList().Entries, cluster.GetAdminClient().ReadProgress()
+			hasAnnouncedExit = hasAnnouncedExit || slices.ContainsFunc(entries, func(entry roster.Entry) bool { return entry.HasLeft })
+			return status.FindNode(gateway.Name) == nil && status.FindNode(server.Name) == nil
+		})
 		// The gateway reuses an address under a new name, and the server has a new address too.
 		gateway = newProcess(config.RoleGateway, fmt.Sprint("gateway-", round), 3)
 		server = newProcess(config.RoleMetadata, fmt.Sprint("metadata-", round), 5+round%200)
@@ -88,6 +93,8 @@ func TestNodesComeAndGoUnderLoad(t *testing.T) {
 			t.Logf("round %d: the map has %d bytes, %d members and %d sealed logs", round, len(encoded), len(current.Members), len(current.SealedLogs))
 		}
 	}
+
+	require.True(t, hasAnnouncedExit, "the nodes must leave before their entries expire")
 
 	// One node of each role crashes, with one of the --join addresses. The server's name returns at another address.
 	waitForShards(cluster, server)

@@ -205,6 +205,9 @@ func TestClusterSecretRotatesAcrossAStop(t *testing.T) {
 		return key
 	}
 	kept, leaked := changeKey("key", "create", "--id", "kept", "--read", "bucket"), changeKey("key", "create", "--id", "leaked", "--read", "bucket")
+	oldArchive := t.TempDir()
+	f.runCommand("backup", "start", "--to", oldArchive)
+	f.runCommand("backup", "stop")
 	for _, process := range f.Processes {
 		require.NoError(t, process.Terminate(clustertest.ReadyTimeout))
 	}
@@ -220,4 +223,9 @@ func TestClusterSecretRotatesAcrossAStop(t *testing.T) {
 	require.NoError(t, err, string(output))
 	require.Equal(t, []int{http.StatusOK, http.StatusForbidden}, []int{f.readObject(kept), f.readObject(leaked)})
 	f.runCommand("fsck")
+
+	_, err = f.RunCommand("backup", "start", "--to", oldArchive)
+	require.Error(t, err, "one archive must not need two secrets")
+	f.runCommand("backup", "start", "--to", t.TempDir())
+	f.runCommand("backup", "create")
 }
