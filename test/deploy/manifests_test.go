@@ -99,11 +99,11 @@ func renderChart(t *testing.T, values string) (rendered release) {
 	require.NoError(t, err, string(output))
 	for decoder := yaml.NewDecoder(bytes.NewReader(output)); ; {
 		var next manifest
-		if err := decoder.Decode(&next); errors.Is(err, io.EOF) {
+		err := decoder.Decode(&next)
+		if errors.Is(err, io.EOF) {
 			return rendered
-		} else {
-			require.NoError(t, err)
 		}
+		require.NoError(t, err)
 		rendered = append(rendered, next)
 	}
 }
