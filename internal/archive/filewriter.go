@@ -7,7 +7,11 @@ import (
 
 	"tenure/internal/archive/store"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/buffer"
 )
+
+// maxChunkBytes is the size of the pooled buffers that hold a file until it is stored. Fresh memory for each file would cost more than its copy.
+const maxChunkBytes = 1 << 20
 
 // FileWriter packs spans into files of one kind and round. It is safe for concurrent use.
 type FileWriter struct {
@@ -16,11 +20,10 @@ type FileWriter struct {
 	targetBytes int
 
 	mutex sync.Mutex
-	// open is the file that content belongs to, if that is not empty.
-	open    FileID
-	content []byte
-	// spare holds the buffers of stored files.
-	spare       [][]byte
+	// chunks holds the openBytes of the file open. Only the last has unused capacity.
+	open        FileID
+	chunks      []*buffer.Buffer
+	openBytes   int
 	storedBytes int64
 	lastStored  FileID
 	err         error
@@ -34,15 +37,31 @@ func NewFileWriter(target store.Store, kind FileKind, round clustermap.Version, 
 // AppendSpans places payloads next to each other, and stores the file if they fill it. The spans are valid once Finish has succeeded.
 func (w *FileWriter) AppendSpans(payloads ...[]byte) ([]Span, error) {
 	spans := make([]Span, len(payloads))
+	var checksum [checksumBytes]byte
 	w.mutex.Lock()
-	if len(w.content) == 0 {
-		w.open.Nonce = w.drawNonce()
-	}
 	for index, payload := range payloads {
-		spans[index] = Span{File: w.open, Offset: int64(len(w.content)), Length: int64(len(payload))}
-		w.content = binary.LittleEndian.AppendUint64(append(w.content, payload...), spans[index].computeChecksum(payload))
+		if w.openBytes == 0 {
+			w.open.Nonce = w.drawNonce()
+		}
+		spans[index] = Span{File: w.open, Offset: int64(w.openBytes), Length: int64(len(payload))}
+		binary.LittleEndian.PutUint64(checksum[:], spans[index].computeChecksum(payload))
+		w.appendBytes(payload)
+		w.appendBytes(checksum[:])
 	}
 	return spans, w.storeAndUnlock(w.targetBytes)
+}
+
+func (w *FileWriter) appendBytes(data []byte) {
+	chunkBytes := min(w.targetBytes, maxChunkBytes)
+	for len(data) > 0 {
+		offset := w.openBytes % chunkBytes
+		if offset == 0 {
+			w.chunks = append(w.chunks, buffer.Allocate(chunkBytes))
+		}
+		last := w.chunks[len(w.chunks)-1]
+		count := copy(last.Bytes[offset:chunkBytes], data)
+		last.Bytes, data, w.openBytes = last.Bytes[:offset+count], data[count:], w.openBytes+count
+	}
 }
 
 // Finish stores the last file. No other call may be in progress. It returns the size of all files, and the last of them unless that size is 0.
@@ -55,21 +74,33 @@ func (w *FileWriter) Finish() (storedBytes int64, last FileID, err error) {
 // storeAndUnlock stores the open file if it has minBytes. It returns the first error of any call, since that may have lost the spans of others.
 func (w *FileWriter) storeAndUnlock(minBytes int) error {
 	defer w.mutex.Unlock()
-	if w.err != nil {
-		w.content = w.content[:0]
+	if w.err == nil && w.openBytes < minBytes {
+		return nil
 	}
-	if len(w.content) < minBytes {
+	id, chunks, size := w.open, w.chunks, w.openBytes
+	if w.chunks, w.openBytes = nil, 0; w.err != nil {
 		return w.err
 	}
-	id, content := w.open, w.content
-	if w.content = nil; len(w.spare) > 0 {
-		w.content, w.spare = w.spare[len(w.spare)-1], w.spare[:len(w.spare)-1]
-	}
 	w.mutex.Unlock()
-	err := w.target.Put(id.GetName(), content)
+	err := w.putChunks(id, chunks)
 	w.mutex.Lock()
 	if w.err = cmp.Or(w.err, err); err == nil {
-		w.spare, w.storedBytes, w.lastStored = append(w.spare, content[:0]), w.storedBytes+int64(len(content)), id
+		w.storedBytes, w.lastStored = w.storedBytes+int64(size), id
 	}
 	return w.err
+}
+
+// putChunks does not recycle chunks after an error, since a put that has timed out may still read them.
+func (w *FileWriter) putChunks(id FileID, chunks []*buffer.Buffer) error {
+	parts := make([][]byte, len(chunks))
+	for index, chunk := range chunks {
+		parts[index] = chunk.Bytes
+	}
+	if err := w.target.Put(id.GetName(), parts...); err != nil {
+		return err
+	}
+	for _, chunk := range chunks {
+		chunk.Release()
+	}
+	return nil
 }

@@ -15,12 +15,13 @@ import (
 
 // recordReader reads and verifies records, with one task of the event loop for each request.
 type recordReader struct {
-	runtime     sched.Runtime
-	options     *Options
-	files       *fileCache
-	table       *replicaTable
-	concurrency *sched.Semaphore
-	permits     *permitTable
+	runtime sched.Runtime
+	options *Options
+	files   *fileCache
+	table   *replicaTable
+	// Background reads of pieces have their own limit, so that no client waits for one.
+	concurrency, pieceConcurrency *sched.Semaphore
+	permits                       *permitTable
 	// table.mutex guards queuedReadBytes.
 	queuedReadBytes int64
 }

@@ -50,7 +50,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 	writer := &recordWriter{permits: permits, runtime: runtime, logger: logger, options: &options, health: health, files: files, table: table}
 	reader := &recordReader{
 		permits: permits, runtime: runtime, options: &options, files: files, table: table,
-		concurrency: sched.NewSemaphore(runtime, int64(options.MaxConcurrentReads)),
+		concurrency: sched.NewSemaphore(runtime, int64(options.MaxConcurrentReads)), pieceConcurrency: sched.NewSemaphore(runtime, int64(options.MaxConcurrentReads)),
 	}
 	loader := &replicaLoader{ctx: ctx, runtime: runtime, logger: logger, disk: disk, files: files, table: table, reader: reader}
 	tasks := &taskRunner{ctx: ctx, runtime: runtime, logger: logger, table: table}
@@ -73,7 +73,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 
 	storagerpc.Append.HandleInline(endpoint, writer.handleAppend)
 	storagerpc.Read.HandleInline(endpoint, reader.handleRead)
-	storagerpc.ReadRanges.HandleInline(endpoint, reader.handleReadRanges)
+	storagerpc.ReadPieces.HandleInline(endpoint, reader.handleReadPieces)
 	storagerpc.AcquirePermit.HandleInline(endpoint, permits.handleAcquire)
 	storagerpc.ReleasePermit.HandleInline(endpoint, permits.handleRelease)
 	storagerpc.GetStatus.HandleInline(endpoint, s.handleGetStatus)

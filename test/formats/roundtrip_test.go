@@ -61,7 +61,7 @@ var lengthLimits = map[string]int{
 // listMessages returns the types that are tested directly. The types of their fields are tested through them.
 func listMessages() []codec {
 	return []codec{
-		&archive.Header{}, &archive.Point{}, &archive.Entry{}, &archive.FileUse{}, &storagerpc.RangesRequest{},
+		&archive.Header{}, &archive.Point{}, &archive.Entry{}, &archive.FileUse{}, &storagerpc.PiecesRequest{},
 		&object.Object{}, &object.Upload{}, &object.Part{}, &object.WriteResult{},
 		&metadatarpc.Batch{}, &metadatarpc.BatchReply{}, &metadatarpc.Request{}, &metadatarpc.Reply{}, &metadatarpc.Entry{}, &metadatarpc.Statistics{},
 		&clustermap.Map{}, &clustermap.Delta{}, &clustermap.OwnerReport{},

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"tenure/internal/archive"
 	"tenure/internal/object"
+	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/extent"
 )
@@ -29,10 +29,9 @@ type bodyCopier struct {
 	lacksBodies bool
 
 	pending []pendingEntry
-	// reads has the pieces of pending, with pendingBytes in all. Their destinations are in buffer.
+	// reads has the pieces of pending, with pendingBytes in all.
 	reads        []extent.PieceRead
 	pendingBytes int
-	buffer       []byte
 }
 
 type pendingEntry struct {
@@ -58,14 +57,16 @@ func (c *bodyCopier) addEntry(entry archive.Entry, pieces []object.Piece) error 
 		}
 		pieces, size = nil, 0
 	}
+	if c.pendingBytes > 0 && c.pendingBytes+int(size) > c.options.BatchBytes || len(c.pending) == maxBatchEntryCount {
+		if err := c.flushBatch(); err != nil {
+			return err
+		}
+	}
 	for _, piece := range pieces {
 		c.reads = append(c.reads, extent.PieceRead{Piece: piece})
 	}
 	c.pending, c.pendingBytes = append(c.pending, pendingEntry{Entry: entry, pieceCount: len(pieces), size: int(size)}), c.pendingBytes+int(size)
-	if c.pendingBytes < c.options.BatchBytes && len(c.pending) < maxBatchEntryCount {
-		return nil
-	}
-	return c.flushBatch()
+	return nil
 }
 
 // setBody gives entry the result of its copy. It returns readErr unless the shard can do without the copy.
@@ -91,12 +92,14 @@ func (c *bodyCopier) copyLargeBody(pieces []object.Piece, size int64) (spans []a
 		return nil, readErr, nil
 	}
 	defer body.Close()
-	for ; size > 0; size -= int64(len(c.buffer)) {
-		c.resizeBuffer(int(min(size, archive.MaxBodySpanBytes)))
-		if _, readErr := io.ReadFull(body, c.buffer); readErr != nil {
+	chunk := buffer.Allocate(archive.MaxBodySpanBytes)
+	defer chunk.Release()
+	for ; size > 0; size -= archive.MaxBodySpanBytes {
+		payload := chunk.Bytes[:min(size, archive.MaxBodySpanBytes)]
+		if _, readErr := io.ReadFull(body, payload); readErr != nil {
 			return nil, readErr, nil
 		}
-		added, err := c.packs.AppendSpans(c.buffer)
+		added, err := c.packs.AppendSpans(payload)
 		if err = cmp.Or(err, c.round.ctx.Err()); err != nil {
 			return nil, nil, err
 		}
@@ -105,12 +108,8 @@ func (c *bodyCopier) copyLargeBody(pieces []object.Piece, size int64) (spans []a
 	return spans, nil, nil
 }
 
-func (c *bodyCopier) resizeBuffer(size int) { c.buffer = slices.Grow(c.buffer[:0], size)[:size] }
-
-// readBodies fills c.buffer with the bodies of c.pending, in order, and sets the error of each that it cannot read.
-func (c *bodyCopier) readBodies() {
-	c.resizeBuffer(c.pendingBytes)
-	remaining := c.buffer
+// readBodies fills remaining with the bodies of c.pending, in order, and sets the error of each that it cannot read.
+func (c *bodyCopier) readBodies(remaining []byte) {
 	for position := range c.reads {
 		length := c.reads[position].Piece.Length
 		c.reads[position].Destination, remaining = remaining[:length], remaining[length:]
@@ -159,9 +158,10 @@ func (c *bodyCopier) flushBatch() error {
 	if err := c.round.ctx.Err(); err != nil {
 		return err
 	}
-	c.readBodies()
-	var bodies [][]byte
-	remaining := c.buffer
+	batch := buffer.Allocate(c.pendingBytes)
+	defer batch.Release()
+	c.readBodies(batch.Bytes)
+	bodies, remaining := make([][]byte, 0, len(c.pending)), batch.Bytes
 	for position := range c.pending {
 		entry := &c.pending[position]
 		if entry.err != nil {
@@ -190,25 +190,4 @@ func (c *bodyCopier) finishRun() ([]archive.Run, error) {
 		return nil, err
 	}
 	return c.run.Finish()
-}
-
-// bufferList passes the buffers of finished shards on to the next. It is safe for concurrent use.
-type bufferList struct {
-	mutex   sync.Mutex
-	buffers [][]byte
-}
-
-func (l *bufferList) takeBuffer() (buffer []byte) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if last := len(l.buffers) - 1; last >= 0 {
-		buffer, l.buffers = l.buffers[last], l.buffers[:last]
-	}
-	return buffer
-}
-
-func (l *bufferList) returnBuffer(buffer []byte) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.buffers = append(l.buffers, buffer)
 }

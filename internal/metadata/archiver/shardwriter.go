@@ -46,8 +46,7 @@ func (s *shipment) writeShard(shard *metadata.CutShard, base archive.Shard, chan
 	if w.isOldest = mergedCount == len(base.Runs); w.isOldest {
 		w.sparsePacks, state.MergedAt = selectSparsePacks(packUses), s.request.ClusterTime
 	}
-	w.output = &bodyCopier{shipment: s, run: archive.NewRunWriter(s.blocks, s.options.BlockBytes, packUses), buffer: s.buffers.takeBuffer()}
-	defer func() { s.buffers.returnBuffer(w.output.buffer) }()
+	w.output = &bodyCopier{shipment: s, run: archive.NewRunWriter(s.blocks, s.options.BlockBytes, packUses)}
 	if err := w.mergeEntries(); err != nil {
 		return nil, err
 	}

@@ -30,8 +30,7 @@ type shipment struct {
 	request       *shipRequest
 	startTime     time.Duration
 	packs, blocks *archive.FileWriter
-	// buffers has the memory of a bodyCopier for each of shardConcurrency.
-	buffers                            bufferList
+
 	bodyBytes, lostCount, failureCount atomic.Int64
 }
 

@@ -1,19 +1,20 @@
 package extent
 
 import (
-	"cmp"
-	"slices"
-
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
+	"tenure/internal/platform/envelope"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
 )
 
 const (
-	// MaxBulkPieceBytes is the size of the largest piece that ReadPieces reads.
-	MaxBulkPieceBytes = smallBodyBytes
+	// maxBulkPieceBytes is the size of the largest piece that ReadPieces reads. Piece.Checksum covers all of it.
+	maxBulkPieceBytes = smallBodyBytes
+	// One call has up to bulkCallBytes, in up to maxBulkPieceCount reads of a disk.
+	bulkCallBytes     = 1 << 20
+	maxBulkPieceCount = 512
 	// bulkCallCount limits the calls that one ReadPieces has in flight.
 	bulkCallCount = 4
 )
@@ -25,18 +26,12 @@ type PieceRead struct {
 	IsRead      bool
 }
 
-// bulkCall is one ReadRanges call.
+// bulkCall is one call of storagerpc.ReadPieces, whose reply has byteCount bytes.
 type bulkCall struct {
-	server      *peer
-	request     storagerpc.RangesRequest
-	recordCount int64
-	reads       []bulkRead
-}
-
-type bulkRead struct {
-	*PieceRead
-	// firstRecord is the position of the piece's first record in the reply.
-	firstRecord int64
+	server    *peer
+	request   storagerpc.PiecesRequest
+	reads     []*PieceRead
+	byteCount int
 }
 
 // ReadPieces reads many small pieces in the background, with one call for each MiB from a server. It makes one attempt,
@@ -50,30 +45,26 @@ func (c *Client) ReadPieces(reads []PieceRead) {
 }
 
 func (r *replicaReader) planBulkCalls(reads []PieceRead) (calls []*bulkCall) {
-	var sorted []*PieceRead
+	current, servers, openCalls := r.watcher.GetMap(), map[clustermap.VolumeID]*peer{}, map[*peer]*bulkCall{}
 	for index := range reads {
-		if piece := reads[index].Piece; validatePiece(piece) == nil && piece.Length <= MaxBulkPieceBytes {
-			sorted = append(sorted, &reads[index])
+		piece := reads[index].Piece
+		server, isSelected := servers[piece.Volume]
+		if !isSelected {
+			server = r.selectBulkReplica(current, piece.Volume)
+			servers[piece.Volume] = server
 		}
-	}
-	slices.SortFunc(sorted, func(left, right *PieceRead) int {
-		return cmp.Or(cmp.Compare(left.Piece.Volume, right.Piece.Volume), cmp.Compare(left.Piece.Extent, right.Piece.Extent),
-			cmp.Compare(left.Piece.Offset, right.Piece.Offset))
-	})
-	var server *peer
-	current, openCalls := r.watcher.GetMap(), map[*peer]*bulkCall{}
-	for index, read := range sorted {
-		if index == 0 || read.Piece.Volume != sorted[index-1].Piece.Volume {
-			server = r.selectBulkReplica(current, read.Piece.Volume)
-		}
-		if server == nil {
+		if server == nil || validatePiece(piece) != nil || piece.Length > maxBulkPieceBytes {
 			continue
 		}
-		if openCalls[server] == nil || openCalls[server].recordCount >= chunkRecordCount {
-			openCalls[server] = &bulkCall{server: server}
-			calls = append(calls, openCalls[server])
+		open := openCalls[server]
+		if open == nil || open.byteCount+int(piece.Length) >= bulkCallBytes || len(open.reads) == maxBulkPieceCount {
+			open = &bulkCall{server: server}
+			calls, openCalls[server] = append(calls, open), open
 		}
-		openCalls[server].addRead(read)
+		address := segment{piece: piece, length: piece.Length}.getRequest().Address
+		selected := storagerpc.PieceRange{Address: address, Offset: int32(piece.Offset % record.PayloadSize), Length: int32(piece.Length)}
+		open.request.Pieces, open.reads = append(open.request.Pieces, selected), append(open.reads, &reads[index])
+		open.byteCount += 1 + int(piece.Length)
 	}
 	return calls
 }
@@ -95,37 +86,20 @@ func (r *replicaReader) selectBulkReplica(current *clustermap.Map, id clustermap
 	return selected
 }
 
-// addRead extends the last range if the piece starts in it or at its end. Pieces arrive in ascending order.
-func (b *bulkCall) addRead(read *PieceRead) {
-	needed, ranges := segment{piece: read.Piece, length: read.Piece.Length}.getRequest(), b.request.Ranges
-	var skippedCount int64
-	if len(ranges) > 0 {
-		skippedCount = needed.Address.Index - ranges[len(ranges)-1].Address.Index
-	}
-	if len(ranges) == 0 || ranges[len(ranges)-1].Address.Add(skippedCount) != needed.Address || skippedCount > ranges[len(ranges)-1].RecordCount {
-		ranges, skippedCount = append(ranges, storagerpc.RecordRange{Address: needed.Address}), 0
-	}
-	last := &ranges[len(ranges)-1]
-	b.reads = append(b.reads, bulkRead{read, b.recordCount - last.RecordCount + skippedCount})
-	addedCount := max(0, skippedCount+needed.RecordCount-last.RecordCount)
-	last.RecordCount += addedCount
-	b.request.Ranges, b.recordCount = ranges, b.recordCount+addedCount
-}
-
 func (r *replicaReader) executeBulkCall(planned *bulkCall) {
-	reply, err := storagerpc.ReadRanges.Call(r.endpoint, planned.server.destination, callTimeout, &planned.request)
+	reply, err := storagerpc.ReadPieces.Call(r.endpoint, planned.server.destination, callTimeout, &planned.request)
 	if err != nil {
 		planned.server.markFailing(r.runtime.Now())
 		return
 	}
 	defer reply.Data.Release()
-	if int64(len(reply.Data.GetBytes())) != planned.recordCount*record.Size {
+	remaining := reply.Data.GetBytes()
+	if len(remaining) != planned.byteCount {
 		return
 	}
 	for _, read := range planned.reads {
-		whole := segment{piece: read.Piece, length: read.Piece.Length}
-		needed := whole.getRequest()
-		records := reply.Data.Bytes[read.firstRecord*record.Size:][:needed.RecordCount*record.Size]
-		read.IsRead = record.AreValid(records, needed.Address, needed.RecordCount) && whole.extractPayload(read.Destination, records) == nil
+		copy(read.Destination, remaining[1:])
+		read.IsRead = remaining[0] == 1 && envelope.ComputeChecksum(read.Destination) == read.Piece.Checksum
+		remaining = remaining[1+len(read.Destination):]
 	}
 }
