@@ -52,6 +52,11 @@ func (s *Server) StartCut(holdTimeout time.Duration) (*Cut, error) {
 	return cut, nil
 }
 
+// IsBackendSpaceLow reports whether the backend has only its reserve left, so that no Cut should keep replaced runs.
+func (s *Server) IsBackendSpaceLow() bool {
+	return s.options.Index.IsSpaceLow != nil && s.options.Index.IsSpaceLow()
+}
+
 // Release ends the hold. It returns nil if that has lasted until the call, and once the snapshots are confirmed under R5.
 func (c *Cut) Release() error {
 	if !c.hold.End() {

@@ -52,8 +52,8 @@ type BackupProgress struct {
 	PointTime  int64
 	// GapStart and GapEnd are the times of the latest two successive restore points that are over GetMaxAge apart, or 0.
 	GapStart, GapEnd int64
-	// LostCount is the number of bodies that were lost before they could be shipped (R2).
-	LostCount int64
+	// LossTime is that of the last round which found that a body was lost before it could be shipped (R2), or 0.
+	LossTime int64
 	// Failure is why the rounds since the latest request fail, and PruneFailure why the last pruning did. Both are normally empty.
 	Failure, PruneFailure string
 }

@@ -43,7 +43,7 @@ type pendingEntry struct {
 	err   error
 }
 
-// addEntry copies pieces, unless that is empty, as the body of entry. If the entry has a body already, it keeps that one if the copy fails.
+// addEntry copies pieces, unless that is empty, as the body of entry. An entry that has a body already, or is lost, stays so if the copy fails.
 func (c *bodyCopier) addEntry(entry archive.Entry, pieces []object.Piece) error {
 	var size int64
 	for _, piece := range pieces {
@@ -73,13 +73,13 @@ func (c *bodyCopier) addEntry(entry archive.Entry, pieces []object.Piece) error 
 func (c *bodyCopier) setBody(entry *archive.Entry, spans []archive.Span, readErr error) error {
 	switch {
 	case readErr == nil:
-		entry.Body = spans
-	case entry.Body != nil:
+		entry.Body, entry.IsLost = spans, false
+	case len(entry.Body) > 0 || entry.IsLost:
 	case errors.Is(readErr, extent.ErrGone):
 		entry.IsLost, c.lacksBodies = true, true
 	case errors.Is(readErr, object.ErrDataLost):
 		entry.IsLost = true
-		c.lostCount.Add(1)
+		c.hasLostBody.Store(true)
 	default:
 		return fmt.Errorf("read the body of index key %q in bucket ID=%d: %w", entry.Key, entry.Bucket, readErr)
 	}
@@ -177,7 +177,7 @@ func (c *bodyCopier) flushBatch() error {
 	for position := 0; position < len(c.pending) && err == nil; position++ {
 		entry := &c.pending[position]
 		if entry.pieceCount > 0 && entry.err == nil {
-			entry.Body, spans = spans[:1:1], spans[1:]
+			entry.Body, entry.IsLost, spans = spans[:1:1], false, spans[1:]
 		}
 		err = c.run.AddEntry(&entry.Entry)
 	}

@@ -203,7 +203,9 @@ func (c *coordinator) commitHead(target store.Store, backup *clustermap.Backup, 
 	}
 	progress := backup.Progress
 	progress.HeadRound, progress.HeadNonce, progress.PendingShardCount = id.Round, id.Nonce, result.pendingCount
-	progress.LostCount, progress.PruneFailure = progress.LostCount+result.lostCount, describeFailure(*cmp.Or(c.pruneErr.Load(), new(error)))
+	if progress.PruneFailure = describeFailure(*cmp.Or(c.pruneErr.Load(), new(error))); result.hasLostBody {
+		progress.LossTime = head.Time
+	}
 	if result.err == nil {
 		progress.Failure = ""
 	}

@@ -66,8 +66,10 @@ type shipReply struct {
 	// IsDone is set once the other fields are final.
 	IsDone bool
 	// Shards has those whose files are all stored.
-	Shards                []shippedShard
-	AddedBytes, LostCount int64
+	Shards     []shippedShard
+	AddedBytes int64
+	// HasLostBody is set if the cluster had lost a body that the archive lacked (R2).
+	HasLostBody bool
 	// LastFiles has the last file of each kind that the owner has stored.
 	LastFiles []archive.FileID
 	// Failure is the cause of one of the shards that are missing, or empty.

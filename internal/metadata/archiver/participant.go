@@ -20,6 +20,8 @@ const (
 	pollDuration = time.Second
 	// contactTimeout is the time without a call between a coordinator and an owner after which each gives up the other.
 	contactTimeout = 20 * time.Second
+	// lowSpaceRoundDuration limits a round while the backend has only its reserve left.
+	lowSpaceRoundDuration = 30 * time.Second
 	// callTimeout limits a call that does not wait for the archive.
 	callTimeout = 3 * time.Second
 )
@@ -36,10 +38,10 @@ type participant struct {
 
 // ownerRound is an owner's part of one round. participant.mutex guards the fields from cut on.
 type ownerRound struct {
-	cutID  uint64
-	round  clustermap.Version
-	keep   time.Duration
-	target store.Store
+	cutID            uint64
+	round            clustermap.Version
+	keep, preparedAt time.Duration
+	target           store.Store
 	// base has the state of each shard in the head that the round continues.
 	base []archive.Shard
 	// ctx ends when the owner gives up the round.
@@ -92,16 +94,19 @@ func (p *participant) handlePrepare(request *prepareRequest) (*rpc.Empty, error)
 		p.endRound(previous)
 	}
 	next.ctx, next.cancel = context.WithCancel(p.ctx)
-	next.contactedAt, p.current = p.Endpoint.Runtime.Now(), next
-	sched.RunPeriodically(next.ctx, p.Endpoint.Runtime, pollDuration, func() { p.checkContact(next) })
+	next.preparedAt = p.Endpoint.Runtime.Now()
+	next.contactedAt, p.current = next.preparedAt, next
+	sched.RunPeriodically(next.ctx, p.Endpoint.Runtime, pollDuration, func() { p.checkRound(next) })
 	return &rpc.Empty{}, nil
 }
 
-// checkContact gives up a round whose coordinator is gone, or whose backup has stopped.
-func (p *participant) checkContact(round *ownerRound) {
+// checkRound gives up a round whose coordinator is gone, whose backup has stopped, or whose snapshots keep space that the backend needs.
+func (p *participant) checkRound(round *ownerRound) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.Endpoint.Runtime.Now()-round.contactedAt > contactTimeout+archiveCallTimeout || !p.IsBackupRunning(p.Watcher.GetMap()) {
+	now := p.Endpoint.Runtime.Now()
+	needsSpace := now-round.preparedAt > lowSpaceRoundDuration && p.Owner.IsBackendSpaceLow()
+	if needsSpace || now-round.contactedAt > contactTimeout+archiveCallTimeout || !p.IsBackupRunning(p.Watcher.GetMap()) {
 		p.endRound(round)
 	}
 }

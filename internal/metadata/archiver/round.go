@@ -11,8 +11,8 @@ import (
 	"tenure/internal/cluster/clustermap"
 )
 
-// paceDivisor divides the interval into the time over which owners spread a round. A point is then up to 4/3 intervals old.
-const paceDivisor = 3
+// paceDivisor divides the interval into the time over which owners spread a round. A point is then up to 1.5 intervals old.
+const paceDivisor = 2
 
 // newHead returns the head of a round before any shard is shipped. base is empty if the archive starts anew.
 func newHead(round clustermap.Version, settings *clustermap.BackupSettings, base *archive.Point, cut *takenCut) *archive.Point {
@@ -50,7 +50,7 @@ func stripMap(current *clustermap.Map) clustermap.Map {
 // roundResult is what the owners have added to a head.
 type roundResult struct {
 	pendingCount int
-	lostCount    int64
+	hasLostBody  bool
 	// err is the cause of one of the pending shards. It is nil if they only need another round.
 	err error
 }
@@ -74,7 +74,7 @@ func (c *coordinator) shipHead(target store.Store, backup *clustermap.Backup, cu
 		return transientError{fmt.Errorf("%s: %w", owner.Name, err)}
 	})
 	for _, reply := range slices.DeleteFunc(replies, func(reply *shipReply) bool { return reply == nil }) {
-		head.AddedBytes, result.lostCount = head.AddedBytes+reply.AddedBytes, result.lostCount+reply.LostCount
+		head.AddedBytes, result.hasLostBody = head.AddedBytes+reply.AddedBytes, result.hasLostBody || reply.HasLostBody
 		for _, shipped := range reply.Shards {
 			if head.Shards[shipped.ID] = shipped.State; !shipped.LacksBodies {
 				result.pendingCount--

@@ -137,16 +137,16 @@ func (w *shardWriter) addEntry(entry archive.Entry, archived *archive.Entry) (er
 
 // addBodyEntry adds the entry that w.footprint describes. It ships the body unless archived has it, in a pack that stays.
 func (w *shardWriter) addBodyEntry(entry archive.Entry, archived *archive.Entry) error {
-	if archived != nil && len(archived.Body) > 0 {
+	if archived != nil && (len(archived.Body) > 0 || archived.IsLost) {
 		if _, err := metadata.ReadEntryFootprint(&w.previousFootprint, w.shard.Map, archived.Key, archived.Value); err != nil {
 			return err
 		}
 		// No address is ever written twice, so the same pieces have the same bytes.
 		if slices.Equal(w.previousFootprint.Pieces, w.footprint.Pieces) {
-			entry.Body = archived.Body
+			entry.Body, entry.IsLost = archived.Body, archived.IsLost
 		}
 	}
-	if entry.Body != nil && !slices.ContainsFunc(entry.Body, func(span archive.Span) bool { return w.sparsePacks[span.File] }) {
+	if len(entry.Body) > 0 && !slices.ContainsFunc(entry.Body, func(span archive.Span) bool { return w.sparsePacks[span.File] }) {
 		return w.output.addEntry(entry, nil)
 	}
 	return w.output.addEntry(entry, w.footprint.Pieces)

@@ -31,7 +31,8 @@ type shipment struct {
 	startTime     time.Duration
 	packs, blocks *archive.FileWriter
 
-	bodyBytes, lostCount, failureCount atomic.Int64
+	bodyBytes, failureCount atomic.Int64
+	hasLostBody             atomic.Bool
 }
 
 // shardTask is the work for one shard.
@@ -89,7 +90,7 @@ func (s *shipment) shipShards(shards []metadata.CutShard) *shipReply {
 		}
 		return nil
 	})
-	reply := &shipReply{IsDone: true, LostCount: s.lostCount.Load()}
+	reply := &shipReply{IsDone: true, HasLostBody: s.hasLostBody.Load()}
 	for _, output := range []*archive.FileWriter{s.packs, s.blocks} {
 		storedBytes, last, finishErr := output.Finish()
 		if s.shippedBytes.Add(storedBytes); finishErr != nil {

@@ -11,8 +11,8 @@ import (
 // PointTimeLayout is the format of the time of a restore point.
 const PointTimeLayout = "2006-01-02T15:04:05.000Z07:00"
 
-// gapWarningDuration is the time after a gap for which the status warns of it.
-const gapWarningDuration = 24 * time.Hour
+// eventWarningDuration is the time after a gap or a loss for which the status warns of it.
+const eventWarningDuration = 24 * time.Hour
 
 // BackupStatus is the state of the online backup. It has no credential.
 type BackupStatus struct {
@@ -32,10 +32,11 @@ type BackupStatus struct {
 	MaxAgeSeconds     float64 `json:"max_age_seconds"`
 	PendingShardCount int     `json:"pending_shards"`
 	// GapStart and GapEnd are the restore points around the latest gap, or zero.
-	GapStart      time.Time `json:"gap_start,omitzero"`
-	GapEnd        time.Time `json:"gap_end,omitzero"`
-	LostBodyCount int64     `json:"lost_bodies"`
-	Failure       string    `json:"failure,omitempty"`
+	GapStart time.Time `json:"gap_start,omitzero"`
+	GapEnd   time.Time `json:"gap_end,omitzero"`
+	// LossTime is when the backup last found a body that the cluster had lost, or zero.
+	LossTime time.Time `json:"loss_time,omitzero"`
+	Failure  string    `json:"failure,omitempty"`
 }
 
 // DescribeBackup returns nil if current, which may be nil, has never had a backup.
@@ -56,7 +57,7 @@ func DescribeBackup(current *clustermap.Map, clusterID string, now time.Time) *B
 		LastPoint: convertTime(progress.PointTime), AgeSeconds: max(0, now.Sub(time.UnixMilli(cmp.Or(progress.PointTime, backup.StartedAt))).Seconds()),
 		MaxAgeSeconds: settings.GetMaxAge().Seconds(), PendingShardCount: progress.PendingShardCount,
 		GapStart: convertTime(progress.GapStart), GapEnd: convertTime(progress.GapEnd),
-		LostBodyCount: progress.LostCount, Failure: cmp.Or(progress.Failure, progress.PruneFailure),
+		LossTime: convertTime(progress.LossTime), Failure: cmp.Or(progress.Failure, progress.PruneFailure),
 	}
 	for index := range current.Buckets {
 		if bucket := &current.Buckets[index]; settings.IncludesBucket(bucket) {
@@ -114,12 +115,12 @@ func (b *BackupStatus) listWarnings(now time.Time) (warnings []string) {
 	if b.Failure != "" {
 		warnings = append(warnings, "the backup is failing: "+b.Failure)
 	}
-	if now.Sub(b.GapEnd) < gapWarningDuration {
+	if now.Sub(b.GapEnd) < eventWarningDuration {
 		warnings = append(warnings, fmt.Sprintf("the backup has a gap, with no restore point between %s and %s",
 			b.GapStart.Format(time.RFC3339), b.GapEnd.Format(time.RFC3339)))
 	}
-	if b.LostBodyCount > 0 {
-		warnings = append(warnings, "the backup has met objects that were lost before it could copy them; 'tenure fsck' lists those that remain")
+	if now.Sub(b.LossTime) < eventWarningDuration {
+		warnings = append(warnings, "the backup lacks objects that were lost before it could copy them; 'tenure fsck' lists those that remain")
 	}
 	return warnings
 }
