@@ -65,6 +65,8 @@ type archiveChecker struct {
 	points map[string]map[string]bool
 	// versionTimes has the time of the first call of the archive after each map. A round makes one before its cut.
 	versionTimes []versionTime
+	// allowsLostBodies is set once a test has lost every copy of a body.
+	allowsLostBodies bool
 }
 
 type versionTime struct {
@@ -120,13 +122,13 @@ func (a *archiveChecker) checkPoint(name string) error {
 	}
 	a.CountFault("reached: restore point")
 	a.recordReads(point, objects)
-	return checkManifests(objects)
+	return a.checkManifests(objects)
 }
 
-func checkManifests(objects map[object.Name]archivetest.Object) error {
+func (a *archiveChecker) checkManifests(objects map[object.Name]archivetest.Object) error {
 	for _, name := range slices.SortedFunc(maps.Keys(objects), compareNames) {
 		var publisher int
-		if objects[name].IsLost {
+		if objects[name].IsLost && !a.allowsLostBodies {
 			return fmt.Errorf("R50: it lacks the body of %v", name)
 		} else if _, err := fmt.Sscanf(name.Key, "manifests/%d", &publisher); err != nil {
 			continue

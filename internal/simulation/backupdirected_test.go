@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -254,5 +256,34 @@ func TestDamagedRunIsReplacedByANewCopy(t *testing.T) {
 			}
 			require.NoError(t, f.checkFinalPoint(f.settings))
 		}
+	})
+}
+
+func TestUnreachableBodyStopsRestorePointsUntilItIsDeclaredLost(t *testing.T) {
+	scenario := newPlacementScenario(2, 1, 4)
+	scenario.HasBackup, scenario.StorageCount = true, 4
+	runPlacementTest(t, scenario, func(placement *placementFixture) {
+		f := &backupFixture{placement, newBackupSettings(time.Second, time.Hour)}
+		names, volumes := f.putObjects(mainBucket, "", 1)
+		replicas := f.maps.latest.FindVolume(slices.Collect(maps.Keys(volumes))[0]).Replicas
+		for _, n := range f.listNodes(roleStorage) {
+			if slices.ContainsFunc(replicas, func(replica clustermap.Replica) bool { return replica.Server == n.name }) {
+				f.crashNode(n)
+			}
+		}
+		f.startBackup()
+		f.waitForCondition("the report", time.Minute, func() bool { return strings.Contains(f.maps.latest.Backup.Progress.Failure, "read the body") })
+		require.Zero(t, f.maps.latest.Backup.Progress.PointRound)
+
+		f.archive.checker.allowsLostBodies = true
+		for _, replica := range replicas {
+			f.requireCall(func(gateway *role.Gateway) error { return gateway.ControllerClient.DeclareServerLost(replica.Server) })
+		}
+		point, err := f.createPoint(f.settings)
+		require.NoError(t, err)
+		objects, err := archivetest.ReadObjects(f.archive.files, point)
+		require.NoError(t, err)
+		require.True(t, objects[names[0]].IsLost)
+		require.NotZero(t, f.maps.latest.Backup.Progress.LossTime)
 	})
 }

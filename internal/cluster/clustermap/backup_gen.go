@@ -149,9 +149,9 @@ func (z *BackupProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "GapEnd"
 	o = append(o, 0xa6, 0x47, 0x61, 0x70, 0x45, 0x6e, 0x64)
 	o = msgp.AppendInt64(o, z.GapEnd)
-	// string "LostCount"
-	o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.LostCount)
+	// string "LossTime"
+	o = append(o, 0xa8, 0x4c, 0x6f, 0x73, 0x73, 0x54, 0x69, 0x6d, 0x65)
+	o = msgp.AppendInt64(o, z.LossTime)
 	// string "Failure"
 	o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
 	o = msgp.AppendString(o, z.Failure)
@@ -229,10 +229,10 @@ func (z *BackupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "GapEnd")
 				return
 			}
-		case "LostCount":
-			z.LostCount, bts, err = msgp.ReadInt64Bytes(bts)
+		case "LossTime":
+			z.LossTime, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "LostCount")
+				err = msgp.WrapError(err, "LossTime")
 				return
 			}
 		case "Failure":
@@ -261,7 +261,7 @@ func (z *BackupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BackupProgress) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 18 + msgp.IntSize + 11 + msgp.Uint64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.Int64Size + 10 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 13 + msgp.StringPrefixSize + len(z.PruneFailure)
+	s = 1 + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 18 + msgp.IntSize + 11 + msgp.Uint64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.Int64Size + 9 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 13 + msgp.StringPrefixSize + len(z.PruneFailure)
 	return
 }
 

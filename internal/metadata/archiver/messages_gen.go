@@ -499,9 +499,9 @@ func (z *shipReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "AddedBytes"
 	o = append(o, 0xaa, 0x41, 0x64, 0x64, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.AddedBytes)
-	// string "LostCount"
-	o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.LostCount)
+	// string "HasLostBody"
+	o = append(o, 0xab, 0x48, 0x61, 0x73, 0x4c, 0x6f, 0x73, 0x74, 0x42, 0x6f, 0x64, 0x79)
+	o = msgp.AppendBool(o, z.HasLostBody)
 	// string "LastFiles"
 	o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x46, 0x69, 0x6c, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LastFiles)))
@@ -610,10 +610,10 @@ func (z *shipReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AddedBytes")
 				return
 			}
-		case "LostCount":
-			z.LostCount, bts, err = msgp.ReadInt64Bytes(bts)
+		case "HasLostBody":
+			z.HasLostBody, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "LostCount")
+				err = msgp.WrapError(err, "HasLostBody")
 				return
 			}
 		case "LastFiles":
@@ -663,7 +663,7 @@ func (z *shipReply) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += 1 + 3 + msgp.Uint16Size + 6 + z.Shards[za0001].State.Msgsize() + 12 + msgp.BoolSize
 	}
-	s += 11 + msgp.Int64Size + 10 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
+	s += 11 + msgp.Int64Size + 12 + msgp.BoolSize + 10 + msgp.ArrayHeaderSize
 	for za0002 := range z.LastFiles {
 		s += z.LastFiles[za0002].Msgsize()
 	}
