@@ -206,8 +206,9 @@ func (t *term) discountCommitDelay(next *clustermap.Map) {
 }
 
 func (t *term) commitDraft(draft *clustermap.Draft) error {
-	next := new(draft.Map)                                                                            // A copy, since the draft refers to its base and so to every earlier map.
-	if err := t.dependencies.Endpoint.GetClusterVersion().Activate(next.ClusterVersion); err != nil { // R45
+	next := new(draft.Map) // A copy, since the draft refers to its base and so to every earlier map.
+	// The frames that store the map carry its version (R45).
+	if err := t.dependencies.Endpoint.GetClusterVersion().Activate(next.ClusterVersion); err != nil {
 		return err
 	}
 	if err := t.writer.Commit(next); err != nil {

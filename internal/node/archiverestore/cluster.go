@@ -151,6 +151,9 @@ func (r *ClusterRestore) commitFirstMap() error {
 		next = &clustermap.NewDraft(writer.GetBase()).Map
 		next.Controller = 0
 	}
+	if err := r.client.Endpoint.GetClusterVersion().Activate(next.ClusterVersion); err != nil { // R45
+		return err
+	}
 	if err := writer.Commit(next); err != nil {
 		return err
 	}
