@@ -23,6 +23,7 @@ import (
 	"tenure/internal/node/config"
 	"tenure/internal/node/datadir"
 	"tenure/internal/platform/clusterversion"
+	"tenure/internal/platform/envelope"
 )
 
 var previousBinary = flag.String("previous-binary", os.Getenv("TENURE_PREVIOUS_BINARY"),
@@ -154,6 +155,17 @@ func (f *fixture) requireFormat(version clusterversion.Version, excluded ...*pro
 	for _, p := range slices.Concat(f.GetProcesses(config.RoleStorage), f.GetProcesses(config.RoleBackend)) {
 		if !slices.Contains(excluded, p) {
 			require.Equal(f.t, datadir.GetFormat(version), f.readFormat(p), p.Name)
+		}
+	}
+}
+
+// requireReadableValues fails if a node has met a stored value of a later version. It may have rebuilt that value, which no client notices.
+func (f *fixture) requireReadableValues() {
+	for _, p := range f.Processes {
+		log, err := os.ReadFile(p.LogPath)
+		require.NoError(f.t, err)
+		for line := range strings.Lines(string(log)) {
+			require.NotContains(f.t, line, envelope.ErrUnsupportedVersion.Error())
 		}
 	}
 }

@@ -84,6 +84,7 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	verifier.RecordEvent("back")
 	f.rollCluster(order, f.previous, f.next, [2]string{"backend-3", "gateway-1"}, state)
 	f.requireCommand(f.previous, "fsck")
+	f.requireReadableValues()
 
 	verifier.RecordEvent("forward again")
 	f.rollCluster(reversed, f.next, f.next, [2]string{"storage-2", "metadata-3"}, state)
