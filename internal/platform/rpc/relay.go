@@ -26,13 +26,21 @@ func isProbe(method MethodID) bool {
 // that relay, and so are new ones. So a request may execute more than once, and the first reply wins. A peer that is
 // paused or dead answers through no relay, and gets no copy. listRelays must not block, and must return a new slice.
 func (e Endpoint) WithRelays(listRelays func() []Peer) Endpoint {
-	return Endpoint{Runtime: e.Runtime, Transport: &relayingTransport{Transport: e.Transport, listRelays: listRelays}}
+	checker, _ := e.Transport.(MessageChecker)
+	return Endpoint{Runtime: e.Runtime, Transport: &relayingTransport{Transport: e.Transport, listRelays: listRelays, checker: checker}}
+}
+
+// MessageChecker is a Transport that inspects typed messages, as the simulator does. It gets those that WithRelays encodes before Send.
+type MessageChecker interface {
+	CheckMessage(message msgp.Marshaler)
 }
 
 type relayingTransport struct {
 	Transport
 	listRelays func() []Peer
 	calls      sync.Pool
+	// checker may be nil.
+	checker MessageChecker
 }
 
 // GetHealth implements Transport.
@@ -46,6 +54,9 @@ func (t *relayingTransport) GetHealth(peer Peer) *Health {
 
 // Send implements Transport.
 func (t *relayingTransport) Send(call Call) {
+	if t.checker != nil {
+		t.checker.CheckMessage(call.Message)
+	}
 	c, _ := t.calls.Get().(*routedCall)
 	if c == nil {
 		c = &routedCall{transport: t}

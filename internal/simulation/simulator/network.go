@@ -315,15 +315,21 @@ func (c *callInFlight) finish(err error) bool {
 	return true
 }
 
-// encodeMessage panics if message has a field that the process's active version does not permit.
+// CheckMessage implements rpc.MessageChecker. It fails the run if message has a field that the process's active version does not permit (R45).
+func (p *Process) CheckMessage(message msgp.Marshaler) {
+	if p.versions.GetActive() < clusterversion.Latest {
+		if err := p.versions.CheckFields(message); err != nil {
+			p.simulator.Fail(fmt.Errorf("%s sends a message: %w", p.name, err))
+		}
+	}
+}
+
 func (p *Process) encodeMessage(message msgp.Marshaler) []byte {
 	if message == nil {
 		return nil
 	}
+	p.CheckMessage(message)
 	encoded, err := message.MarshalMsg(nil)
-	if active := p.versions.GetActive(); err == nil && active < p.versions.GetSupported().Max {
-		err = p.versions.CheckFields(message)
-	}
 	if err != nil {
 		panic(fmt.Sprintf("simulator: encode %T: %v", message, err))
 	}
