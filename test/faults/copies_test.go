@@ -15,6 +15,12 @@ import (
 // fourHostSeed selects a cluster with one storage server on each of four hosts.
 const fourHostSeed = 2
 
+// doubleFaultScenarios run only in the clusters of TestFaults that keep three copies.
+var doubleFaultScenarios = []scenario{
+	{name: "lose a host and a storage disk of another", target: otherHostTarget, run: newHostScenario(runLossOfHostAndDisk)},
+	{name: "corrupt one storage disk and lose another", target: storageTarget, run: runCorruptionAndLoss},
+}
+
 func TestFaultsWithThreeCopies(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the test starts real clusters")
@@ -46,7 +52,36 @@ func runLossOfTwoDisks(f *fixture, victim *process) {
 	f.requireSampleObjects()
 	f.restartProcess(victim)
 	f.restartProcess(second)
-	f.requireTwoCopies()
+	f.requireAllCopies()
+}
+
+// runLossOfHostAndDisk stands for the loss of a zone, since each host is one.
+func runLossOfHostAndDisk(f *fixture, processes []*process) {
+	lost := append(processes, f.drawProcess(config.RoleStorage, processes...))
+	f.requireAllCopies()
+	for _, p := range lost {
+		f.killProcess(p)
+	}
+	for _, p := range lost {
+		f.wipeProcess(p)
+	}
+	f.holdLoad()
+	f.requireSampleObjects()
+	f.restartProcesses(lost)
+	f.requireAllCopies()
+}
+
+func runCorruptionAndLoss(f *fixture, victim *process) {
+	second := f.drawProcess(config.RoleStorage, victim)
+	f.requireAllCopies()
+	f.killProcess(victim)
+	f.wipeProcess(second)
+	f.corruptFiles(victim.DataDirectory, ".extent")
+	f.restartProcess(victim)
+	f.holdLoad()
+	f.requireSampleObjects()
+	f.restartProcess(second)
+	f.replaceCorruptDisk(victim)
 }
 
 // runConversions changes the count of the verified bucket beside a bucket that keeps two copies in the same volumes.

@@ -65,7 +65,7 @@ func newDiskScenario(run func(f *fixture, victim *process, mountPath string)) fu
 		victim.Command = command
 		require.NoError(f.t, os.Remove(imagePath))
 		f.restartProcess(victim)
-		f.requireTwoCopies()
+		f.requireAllCopies()
 	}
 }
 
@@ -127,5 +127,5 @@ func runFullDisk(f *fixture, victim *process, mountPath string) {
 	if !victim.IsRunning() {
 		f.restartProcess(victim)
 	}
-	f.requireTwoCopies()
+	f.requireAllCopies()
 }

@@ -1,7 +1,7 @@
 // Package faults_test injects faults into clusters of real processes under load, and checks P1 to P5.
 //
-// A seed selects the backend, the order of the scenarios, the victims and the durations. By default,
-// four seeds run each scenario once on each backend. With -seed-count, each seed runs all of them. See docs/testing.md.
+// A seed selects the backend, the copy count, the order of the scenarios, the victims and the durations. By default,
+// four seeds run each scenario once on each backend, and once with each copy count. With -seed-count, each seed runs all of them. See docs/testing.md.
 package faults_test
 
 import (
@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/config"
 	"tenure/internal/tools/verify"
 )
@@ -36,8 +37,11 @@ var (
 const shortSeedCount = 4
 
 func selectScenarios(seed uint64) (selected []scenario) {
-	pattern := regexp.MustCompile(*scenarioPattern)
-	for index, candidate := range registeredScenarios {
+	pattern, candidates := regexp.MustCompile(*scenarioPattern), registeredScenarios
+	if getCopyCount(seed) == clustermap.MaxReplicaCount {
+		candidates = slices.Concat(candidates, doubleFaultScenarios)
+	}
+	for index, candidate := range candidates {
 		if pattern.MatchString(candidate.name) && (*seedCount > 0 || uint64(index)%2 == (seed+seed/2)%2) {
 			selected = append(selected, candidate)
 		}
@@ -58,7 +62,7 @@ func TestFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+clusterCount; seed++ {
 		t.Run(fmt.Sprintf("seed-%d-%s", seed, getBackend(seed)), func(t *testing.T) {
 			t.Parallel()
-			runSeed(t, seed, selectScenarios(seed), totals)
+			runSeed(t, seed, selectScenarios(seed), totals, func(settings *config.Config) { settings.Cluster.CopyCount = getCopyCount(seed) })
 		})
 	}
 }
@@ -74,7 +78,7 @@ func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary, e
 			}
 		})
 	}
-	t.Logf("running %d of %d scenarios", len(scenarios), len(registeredScenarios))
+	t.Logf("running %d of %d scenarios", len(scenarios), len(registeredScenarios)+len(doubleFaultScenarios))
 	f := startFixture(t, seed, directory, edits...)
 	options := verify.GetDefaultOptions()
 	options.GroupCount, options.Rate = 8, 200
@@ -101,7 +105,7 @@ func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary, e
 	}
 	f.probers[0].stopCycles()
 	f.requireSampleObjects()
-	f.requireTwoCopies()
+	f.requireAllCopies()
 	report := verifier.Finish(t.Context())
 	t.Log("\n" + report.FormatText())
 	assert.NoError(t, report.GetError())

@@ -94,6 +94,14 @@ func getBackend(seed uint64) string {
 
 func getHostCount(seed uint64) int { return 3 + int(seed/2%2) }
 
+// getCopyCount gives three copies to every second pair of clusters with four hosts, on which repair can restore them after the loss of one.
+func getCopyCount(seed uint64) int {
+	if getHostCount(seed) > clustermap.MaxReplicaCount && seed/4%2 == 0 {
+		return clustermap.MaxReplicaCount
+	}
+	return clustermap.MinReplicaCount
+}
+
 // getBackendCount gives each host one backend server. One seed of each model in eight has two, which form separate replica sets.
 func getBackendCount(seed uint64) int {
 	if seed%8 == 1 || seed%8 == 4 {
@@ -244,24 +252,24 @@ func (f *fixture) wipeProcess(p *process) {
 	require.NoError(f.t, p.Wipe())
 }
 
-// countDegradedPieces reads both copies of every live piece, and requires that none is lost.
+// countDegradedPieces reads all copies of every live piece, and requires that none is lost.
 func (f *fixture) countDegradedPieces() int64 {
 	report, err := f.GetAdminClient().CheckPointers(fsckConcurrency, func(admin.CheckReport) {})
 	require.NoError(f.t, err)
 	require.Zero(f.t, report.LostCount, "%+v", report.Problems)
 	if report.CountProblems() > 0 {
-		f.t.Logf("%d pieces have fewer than two good copies, such as %+v", report.CountProblems(), report.Problems[0])
+		f.t.Logf("%d pieces lack a good copy, such as %+v", report.CountProblems(), report.Problems[0])
 	}
 	return report.CountProblems()
 }
 
-// requireTwoCopies requires that a healthy status implies two good copies of every piece.
-func (f *fixture) requireTwoCopies() {
+// requireAllCopies requires that a healthy status implies that every piece has as many good copies as its bucket asks for.
+func (f *fixture) requireAllCopies() {
 	f.WaitForHealth()
 	require.Zero(f.t, f.countDegradedPieces())
 }
 
-// waitForRepair returns once no volume has a replica on lost, and requires two good copies of every piece.
+// waitForRepair returns once no volume has a replica on lost, and requires all copies of every piece.
 func (f *fixture) waitForRepair(lost ...*process) {
 	f.WaitForMap(func(current *clustermap.Map) bool {
 		return !current.Volumes.HasVolume(func(volume clustermap.Volume) bool {

@@ -11,12 +11,14 @@ import (
 	"tenure/internal/node/config"
 )
 
+var otherHostTarget = target{"other host", func(f *fixture) *process {
+	return f.drawProcess(config.RoleMetadata, append(f.listProbedHostProcesses(), f.FindController())...)
+}}
+
 // The victim of a host scenario is a metadata server, and stands for its host.
 func init() {
 	controllerHost := target{"controller's host", (*fixture).moveControllerFromProbedHost}
-	otherHost := target{"other host", func(f *fixture) *process {
-		return f.drawProcess(config.RoleMetadata, append(f.listProbedHostProcesses(), f.FindController())...)
-	}}
+	otherHost := otherHostTarget
 	addScenarios("kill", false, newHostScenario(runHostKill), controllerHost, otherHost)
 	addScenarios("pause", false, newHostScenario(runHostPause), controllerHost, otherHost)
 	addScenarios("isolate", false, newHostScenario(runHostIsolation), controllerHost, otherHost)
@@ -105,7 +107,7 @@ func runHostIsolation(f *fixture, processes []*process) {
 	f.network.restoreLinks()
 }
 
-// runHostLoss requires that the other hosts restore every second copy, and then adds a host with the same names and empty disks.
+// runHostLoss requires that the other hosts restore every copy, and then adds a host with the same names and empty disks.
 func runHostLoss(f *fixture, processes []*process) {
 	for _, p := range processes {
 		f.killProcess(p)
@@ -118,7 +120,7 @@ func runHostLoss(f *fixture, processes []*process) {
 	f.holdFault()
 	f.requireSampleObjects()
 	f.restartProcesses(processes)
-	f.requireTwoCopies()
+	f.requireAllCopies()
 }
 
 // runRestartOfSurvivor requires that the servers of a second host start again while the first stays down.

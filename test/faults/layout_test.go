@@ -61,5 +61,5 @@ func runFullDiskDuringRepair(f *fixture, victim *process) {
 	}
 	f.restartWithQuota(victim, "")
 	require.NoError(f.t, f.waitUntilReady(victim))
-	f.requireTwoCopies()
+	f.requireAllCopies()
 }

@@ -94,7 +94,7 @@ func runReturnOfReplacedProcess(f *fixture, victim *process) {
 		f.wipeProcess(victim)
 	}
 	f.restartProcess(victim)
-	f.requireTwoCopies()
+	f.requireAllCopies()
 }
 
 // runClone starts a second process under the victim's name, from a copy of its directory. Only one may continue.
@@ -110,7 +110,7 @@ func runClone(f *fixture, victim *process) {
 	f.requireSampleObjects()
 	clone.Kill()
 	f.restartProcess(victim)
-	f.requireTwoCopies()
+	f.requireAllCopies()
 }
 
 // runAddressReuse gives a dead node's address to a new storage server, which must not answer in its name.
@@ -156,7 +156,7 @@ func runDirectorySwap(f *fixture, victim *process) {
 	f.waitUntilNamed(victim.Name)
 	swapDirectories()
 	f.restartProcesses(pair)
-	f.requireTwoCopies()
+	f.requireAllCopies()
 }
 
 // runMissingBackendDirectories starts the whole cluster as after failed mounts. It must not form anew over the stored data.
@@ -206,7 +206,7 @@ func runHostLabelChange(f *fixture, victim *process) {
 		index := slices.IndexFunc(volumes, func(volume clustermap.Volume) bool { return volume.HasServer(victim.Name) })
 		if index >= 0 {
 			servers := volumes[index].ListServers()
-			partner = f.FindProcess(servers[1-slices.Index(servers[:], victim.Name)])
+			partner = f.FindProcess(servers[(slices.Index(servers, victim.Name)+1)%len(servers)])
 		}
 		return index >= 0
 	})
@@ -214,7 +214,11 @@ func runHostLabelChange(f *fixture, victim *process) {
 	moved := f.startVariant(victim, func(_ *config.Config, node *config.Node) { node.Host = partner.Host })
 	f.WaitForMap(func(current *clustermap.Map) bool {
 		return current.FindStorageServer(victim.Name).Host == partner.Host && !current.Volumes.HasVolume(func(volume clustermap.Volume) bool {
-			return current.FindStorageServer(volume.Replicas[0].Server).Host == current.FindStorageServer(volume.Replicas[1].Server).Host
+			hosts := map[string]bool{}
+			for _, server := range volume.ListServers() {
+				hosts[current.FindStorageServer(server).Host] = true
+			}
+			return len(hosts) < len(volume.Replicas)
 		})
 	})
 	f.holdLoad()
@@ -223,7 +227,7 @@ func runHostLabelChange(f *fixture, victim *process) {
 	f.killProcess(partner)
 	f.requireSampleObjects()
 	f.restartProcesses([]*process{victim, partner})
-	f.requireTwoCopies()
+	f.requireAllCopies()
 }
 
 // newConfigurationScenario restarts the victim with a file that differs from the other nodes'.

@@ -195,7 +195,7 @@ func runWipe(f *fixture, victim *process) {
 	f.waitUntilNamed(victim.Name)
 	f.sleepUpTo(time.Second)
 	f.restartProcess(victim)
-	f.requireTwoCopies()
+	f.requireAllCopies()
 }
 
 // runRollback copies the directory of a running server, so the copy ends inside open volumes and logs.
@@ -206,7 +206,7 @@ func runRollback(f *fixture, victim *process) {
 	f.wipeProcess(victim)
 	require.NoError(f.t, os.Rename(snapshotPath, victim.DataDirectory))
 	f.restartProcess(victim)
-	f.requireTwoCopies()
+	f.requireAllCopies()
 }
 
 // runStorageCorruption damages every extent. Reads repair the live records. Dead ones stay damaged until
@@ -216,6 +216,11 @@ func runStorageCorruption(f *fixture, victim *process) {
 	f.corruptFiles(victim.DataDirectory, ".extent")
 	f.restartProcess(victim)
 	f.holdLoad()
+	f.replaceCorruptDisk(victim)
+}
+
+// replaceCorruptDisk first requires the repair of the live records.
+func (f *fixture) replaceCorruptDisk(victim *process) {
 	for start := time.Now(); f.countDegradedPieces() > 0; f.WaitForHealth() {
 		require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "the corrupt records of %s were not repaired", victim.Name)
 	}
@@ -287,7 +292,7 @@ func runFullQuota(f *fixture, victim *process) {
 	}
 	f.restartWithQuota(victim, "")
 	require.NoError(f.t, f.waitUntilReady(victim))
-	f.requireTwoCopies()
+	f.requireAllCopies()
 }
 
 // runDrainAndJoin deletes the drained server's data, which must not cost a copy.
