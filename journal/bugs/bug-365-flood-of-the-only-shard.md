@@ -22,3 +22,14 @@ The probes of the same runs, which wait 3 s for an attempt, were answered within
 **Why it is open.** No change removed it, so none was kept. A server cannot know its client's timeout, and refusing sooner would refuse the bursts of [bug 53](bug-53-bursts.md).
 
 **Test.** `TestFloodOfTheOnlyShardStarvesNoOtherClient` reports both seeds without failing.
+
+**What keeps the owner busy.** Later changes moved both seeds off the bug. With one shard, the timeout of 300 ms and only this fault, 4 of 150 drawn scenarios still broke P5, by up to 2 s.
+In three of them, only 20 to 85 attempts arrived each second after the flood, so the retries are not what saturates the owner. A count of its messages from 2 s after the flood on showed:
+
+| Scenario | The backend's replies | Gateways' single requests | Mean wait of a message |
+|---|---|---|---|
+| Two of them | About 50 and 60% of the owner's capacity | 9 and 11% | 260 and 110 ms |
+| The third | 15% | 48% | 350 ms |
+
+The scenarios draw index blocks of 128 or 1,024 bytes and frequent flushes, so the replies are presumably the flushes and merges of the flood's writes, for which the simulator charges as much as for a request.
+The third case has five times as many requests as attempts. Their source was not traced.
