@@ -35,6 +35,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Nodes without a table, secrets in files, and a read-only status](joined-nodes.md)
 - [Lost data](lost-data.md)
 - [A restore is a new cluster](explicit-restore.md)
+- [An online backup ships entries, not volumes and logs](online-backup.md)
 - [Recovery is a command on stopped disks](explicit-recovery.md)
 - [One verdict on the evidence of a rollback](rollback-evidence.md)
 

@@ -259,6 +259,18 @@ func TestDamagedRunIsReplacedByANewCopy(t *testing.T) {
 	})
 }
 
+func TestManyOwnersShareOneCut(t *testing.T) {
+	scenario := newPlacementScenario(40, 1, 80)
+	scenario.HasBackup = true
+	runPlacementTest(t, scenario, func(placement *placementFixture) {
+		f := &backupFixture{placement, newBackupSettings(time.Hour, time.Hour)}
+		f.putObjects(mainBucket, "", 400)
+		require.NoError(t, f.checkFinalPoint(f.settings))
+		require.EqualValues(t, 80, f.countScans(), "the first round must succeed")
+		require.NotEqual(t, f.maps.latest.Controller, f.maps.latest.GetPlanner())
+	})
+}
+
 func TestUnreachableBodyStopsRestorePointsUntilItIsDeclaredLost(t *testing.T) {
 	scenario := newPlacementScenario(2, 1, 4)
 	scenario.HasBackup, scenario.StorageCount = true, 4

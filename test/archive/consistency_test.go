@@ -102,6 +102,7 @@ func TestNoManifestNamesAnArtifactThatItsRestorePointLacks(t *testing.T) {
 	waitForPoints()
 	paused.Resume()
 	waitForPoints()
+	f.WaitForBalance()
 	f.requireCommand("drain", f.FindOwner("packages", getManifestKey(1)).Name)
 	f.WaitUntil("collection", func() bool {
 		return f.sumMetric("tenure_collector_relocated_pieces_total") > 0 && f.sumMetric("tenure_collector_removed_volumes_total") > 0

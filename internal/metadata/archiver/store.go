@@ -48,16 +48,29 @@ func (e *environment) openArchive(settings *clustermap.BackupSettings) (store.St
 		}
 		e.openedStore.Store(opened)
 	}
-	header, err := archive.ReadHeader(opened)
-	switch {
-	case errors.Is(err, store.ErrNotFound):
-		return nil, fmt.Errorf("%s has no archive; mount it, or stop and start the backup: %w", settings.URL, err)
-	case err != nil:
-		return nil, err
-	case header.ID != settings.ArchiveID:
-		return nil, fmt.Errorf("%s has archive ID=%016x, expected %016x; mount that one, or stop and start the backup", settings.URL, header.ID, settings.ArchiveID)
+	checked := checkedStore{opened}
+	return checked, checked.checkHeader()
+}
+
+// checkedStore fails a put that may have gone to the directory under an archive's mount.
+type checkedStore struct{ *boundedStore }
+
+func (c checkedStore) Put(name string, parts ...[]byte) error {
+	if err := c.boundedStore.Put(name, parts...); err != nil {
+		return err
 	}
-	return opened, nil
+	return c.checkHeader()
+}
+
+func (c checkedStore) checkHeader() error {
+	header, err := archive.ReadHeader(c)
+	if errors.Is(err, store.ErrNotFound) {
+		return fmt.Errorf("%s has no archive; mount it, or stop and start the backup", c.settings.URL)
+	}
+	if err == nil && header.ID != c.settings.ArchiveID {
+		return fmt.Errorf("%s has archive ID=%016x, expected %016x; mount that one, or stop and start the backup", c.settings.URL, header.ID, c.settings.ArchiveID)
+	}
+	return err
 }
 
 func callStore[Result any](b *boundedStore, name string, call func() (Result, error)) (Result, error) {
@@ -71,7 +84,7 @@ func callStore[Result any](b *boundedStore, name string, call func() (Result, er
 }
 
 func callStoreOnce[Result any](b *boundedStore, name string, call func() (Result, error)) (none Result, _ error) {
-	if !b.slots.Acquire(1, 0) {
+	if !b.slots.Acquire(1, b.timeout) {
 		return none, fmt.Errorf("access %s: %w, and %d calls are waiting for it", name, errStoreTimeout, maxStoreCallCount)
 	}
 	var result Result
