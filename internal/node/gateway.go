@@ -118,8 +118,8 @@ func (p *process) fitOpenFileLimit(options *s3.Options) error {
 	}
 	fileLimit := int(min(limit.Cur, math.MaxInt32))
 	loopCount := getMaxLoopCount(p.self.Role)
-	// The eighth is for nodes that join later. Each event loop has three descriptors, and its own connections.
-	reservedCount := fileLimit/8 + baseDescriptorCount + 3*loopCount + min(fileLimit/2, loopCount*int(rpc.LaneCount)*len(p.settings.Nodes))
+	// The eighth is for nodes that join later. Each event loop has four descriptors, and its own connections.
+	reservedCount := fileLimit/8 + baseDescriptorCount + 4*loopCount + min(fileLimit/2, loopCount*int(rpc.LaneCount)*len(p.settings.Nodes))
 	if fileLimit-reservedCount < minS3DescriptorCount {
 		return fmt.Errorf("the limit of %d open files is too low for a gateway; raise it with `ulimit -n` or LimitNOFILE", fileLimit)
 	}

@@ -52,13 +52,6 @@ func (c *Connection) RequestWriteAfter(delay time.Duration) {
 	heap.Push(&c.loop.timers, entry)
 }
 
-// SetUrgent makes the reader and the writer of Start run before the loop's other tasks. Only the reader may call it.
-func (c *Connection) SetUrgent() {
-	for _, urgent := range [...]*task{c.loop.current.Load(), &c.reading.job.entry, &c.writing.job.entry} {
-		urgent.wakePriority.Store(uint32(priorityUrgent))
-	}
-}
-
 func (l *Loop) runJob(due *job) {
 	if due.mustRepeat = due.isRunning; due.isRunning || due.isDone {
 		return

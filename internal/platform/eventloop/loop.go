@@ -37,6 +37,7 @@ type Loop struct {
 	watchers []watcher
 	timers   timerHeap
 	running  []*task
+	urgent   urgentState
 	// postponed holds the tasks that continue after the next poll.
 	postponed []*task
 	// clientInput holds the clients whose input has arrived, and idleClients those without a request. Both are in order of time.
@@ -206,7 +207,7 @@ func (l *Loop) pollEvents() bool {
 		}
 	}
 	if events != nil && len(events) < maxEventsPerPoll {
-		l.polledTime, l.completePollCount = logicalTime, l.completePollCount+1
+		l.polledTime, l.completePollCount, l.urgent.polledAt = logicalTime, l.completePollCount+1, l.turnStart
 	}
 	for len(l.timers) > 0 && l.timers[0].wakeTime <= l.turnStart {
 		if expired := heap.Pop(&l.timers).(*task); expired.client != nil && expired == expired.client.idleTimer {
@@ -245,17 +246,25 @@ func (l *Loop) runQueuedTasks(lastPriority priority) {
 		}
 		l.running, l.queues[level] = l.queues[level], l.running[:0]
 		l.mutex.Unlock()
-		for _, runnable := range l.running {
-			runnable.isQueued.Store(false)
-			if due := runnable.job; due != nil && runnable == &due.entry {
-				l.runJob(due)
-			} else if client := runnable.client; client != nil && client.class == ClassBulk {
-				client.queueInput(l.turnStart)
-			} else {
-				l.runTask(runnable)
+		for index, runnable := range l.running {
+			if level > priorityUrgent && index%tasksPerUrgentCheck == tasksPerUrgentCheck-1 {
+				l.serveUrgentConnections()
 			}
+			l.runEntry(runnable)
 		}
 		clear(l.running)
+	}
+}
+
+// runEntry takes a task that has left its queue.
+func (l *Loop) runEntry(runnable *task) {
+	runnable.isQueued.Store(false)
+	if due := runnable.job; due != nil && runnable == &due.entry {
+		l.runJob(due)
+	} else if client := runnable.client; client != nil && client.class == ClassBulk {
+		client.queueInput(l.turnStart)
+	} else {
+		l.runTask(runnable)
 	}
 }
 

@@ -42,7 +42,9 @@ func CountFreeProcessors() int { return runtime.GOMAXPROCS(0) - int(processorHol
 // the work. When idle, or when other goroutines would have no processor, it parks in Go's poller.
 type poller struct {
 	descriptor, interruptDescriptor int
-	events                          [maxEventsPerPoll]unix.EpollEvent
+	// urgentDescriptor is the set of urgent connections. See urgent.go.
+	urgentDescriptor int
+	events           [maxEventsPerPoll]unix.EpollEvent
 	// gate is a second epoll set that holds the first as a one-shot entry. Go's poller watches
 	// the gate, since it would wake a thread for every event of a set that it watched directly.
 	gate           *os.File
@@ -59,10 +61,11 @@ type poller struct {
 
 func newPoller() (*poller, error) {
 	p := &poller{maxHolderCount: int32(runtime.GOMAXPROCS(0) - 1)}
-	var errs [3]error
+	var errs [4]error
 	p.descriptor, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.interruptDescriptor, errs[1] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	p.gateDescriptor, errs[2] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.urgentDescriptor, errs[3] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	err := errors.Join(errors.Join(errs[:]...), unix.SetNonblock(p.gateDescriptor, true), p.addDescriptor(p.interruptDescriptor, unix.EPOLLIN),
 		unix.EpollCtl(p.gateDescriptor, unix.EPOLL_CTL_ADD, p.descriptor, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
 	p.gate = os.NewFile(uintptr(p.gateDescriptor), "epoll")
@@ -79,7 +82,7 @@ func newPoller() (*poller, error) {
 
 func (p *poller) close() {
 	p.releaseProcessor()
-	_, _, _ = unix.Close(p.descriptor), unix.Close(p.interruptDescriptor), p.gate.Close()
+	_, _, _, _ = unix.Close(p.descriptor), unix.Close(p.urgentDescriptor), unix.Close(p.interruptDescriptor), p.gate.Close()
 }
 
 func (p *poller) addDescriptor(descriptor int, events uint32) error {

@@ -66,7 +66,9 @@ func (q *sendQueue) configureLane(lane rpc.Lane) error {
 	timeout := q.transport.options.AcknowledgementTimeout
 	switch {
 	case lane.IsUrgent():
-		q.socket.SetUrgent()
+		if err := q.socket.SetUrgent(); err != nil {
+			return err
+		}
 	case isBulkLane(lane):
 		timeout *= bulkTimeoutFactor
 	}
