@@ -1,0 +1,22 @@
+# A cache that is larger than its disks
+
+## Problem
+
+The [run at `b6ca44ba`](where-the-time-goes.md) gave a cache of 1,529 GiB to 157 disks of 23.7 GiB. Two copies are 82% of that. But each server kept four volumes of up to 650 MiB as headroom,
+and volumes were 95% live, so the disks were full at 98% of the cache's size, before it had evicted anything.
+
+| Second | Used; free, GiB | Servers without space | What happened |
+|---|---|---|---|
+| 1,000 | 3,057; 263 | 9 | 205,000 writes/s |
+| 1,020 | 3,142; 84 | 77 | Space is short, so every volume that is less than 95% live qualifies. Condemned volumes enlarge the headroom |
+| 1,040 to 1,130 | 3,157; 2 | 150 | No write succeeds. The last servers with space get all appends, stop answering, and are taken for down, so reads fail too. 4,000 almost empty volumes are opened and sealed |
+| 1,123 | | | We lower the size to 1,330 GiB. Writes resume |
+| 1,240 | 2,953; 72 | 100 | A second collapse, with 2,726 GiB live. We lower the size to 1,000 GiB |
+| 1,280 to 1,940 | From 2,321 to 2,666 | From 0 to 87 | 2,100 GiB are live. Owners relocate 20,000 to 50,000 objects/s, and 5,000 to 7,000 volumes stay condemned. The median doubles |
+| 1,960 | 2,702; 14 | 139 | A third collapse |
+
+Two things were wrong.
+
+- **The cache waited for its size, although the disks were full.** Evicting costs nothing, and it was never tried.
+- **Collection copied the cache.** It condemned volumes that were 94% live. Every shard points into every volume, so none is freed until the slowest shard has finished a scan that moves a twentieth of its objects,
+  and a shard that changes its owner starts again. Until then both copies take space, and the volumes of replaced manifests wait behind them. All those objects would have been evicted within a quarter of an hour.
