@@ -56,7 +56,7 @@ func (f *follower) runFollowing(ctx context.Context) {
 		case current == nil:
 			demand.wake.Wait(w.options.PollInterval)
 			continue
-		case demand.getAwaitedVersion() > current.Version || f.hasStoppingSource(current):
+		case demand.getAwaitedVersion() > current.Version:
 			interval = w.options.MinimumInterval
 		case demand.isRequested.Load() || f.source == 0:
 			interval = w.options.SuspicionInterval
@@ -72,12 +72,6 @@ func (f *follower) runFollowing(ctx context.Context) {
 		}
 		calledAt = w.runtime.Now()
 	}
-}
-
-// hasStoppingSource reports whether the source is about to exit, which it may do before it has pushed the maps that move its shards.
-func (f *follower) hasStoppingSource(current *clustermap.Map) bool {
-	source := current.FindMember(f.source)
-	return source != nil && source.Stopping
 }
 
 // requestBackendRead follows a failure of the source. Only a version that is known to exist is worth more than two reads in a poll interval.
@@ -123,7 +117,7 @@ func (f *follower) callSource(current *clustermap.Map, awaited clustermap.Versio
 // selectSource keeps the source while it works. It spares the controller and the other dedicated members, unless no other is responsive.
 func (f *follower) selectSource(current *clustermap.Map) *clustermap.Member {
 	isOwner := func(member *clustermap.Member) bool {
-		return member.Incarnation != current.Controller && !member.Dedicated && !member.Stopping
+		return member.Incarnation != current.Controller && !member.Dedicated
 	}
 	isResponsive := func(member *clustermap.Member) bool { return f.endpoint.GetHealth(member.GetPeer()).IsResponsive() }
 	if source := current.FindMember(f.source); source != nil && isOwner(source) && isResponsive(source) {
@@ -137,7 +131,6 @@ func (f *follower) selectSource(current *clustermap.Map) *clustermap.Member {
 	for _, isAccepted := range []func(*clustermap.Member) bool{
 		func(member *clustermap.Member) bool { return isOwner(member) && member.Incarnation != f.failedSource },
 		isOwner,
-		func(member *clustermap.Member) bool { return !member.Stopping },
 		func(*clustermap.Member) bool { return true },
 	} {
 		for index := range members {
