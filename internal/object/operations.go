@@ -191,7 +191,7 @@ type LookupInput struct {
 	// IncludeWriter also sets the version's Writer.
 	IncludeWriter bool
 	// IsAdmitted is as in Write.
-	IsAdmitted bool
+	IsAdmitted    bool
 	Authorization clustermap.Authorization
 	Client        Client
 }
