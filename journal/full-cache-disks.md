@@ -20,3 +20,27 @@ Two things were wrong.
 - **The cache waited for its size, although the disks were full.** Evicting costs nothing, and it was never tried.
 - **Collection copied the cache.** It condemned volumes that were 94% live. Every shard points into every volume, so none is freed until the slowest shard has finished a scan that moves a twentieth of its objects,
   and a shard that changes its owner starts again. Until then both copies take space, and the volumes of replaced manifests wait behind them. All those objects would have been evicted within a quarter of an hour.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse a cache size that does not fit | Not built. Other buckets grow, servers are lost, and the headroom follows the volumes, so a size that fits today does not fit tomorrow |
+| Free a condemned volume shard by shard, or in smaller sets | Not built. It shortens the stall, and still copies 94 bytes to free 6 |
+| Evict whenever space is short | Not built. At that point half of the servers were already full |
+| **Give each cache a second limit, from the disks** | Built. The CLOCK then runs at that limit as it does at the size, so what is read stays |
+
+With it, a shortage no longer lowers the threshold for the volumes of caches.
+
+The limit is the cache's size, plus what it has evicted since the volumes were counted, plus the surplus of the disks. Each term has a reason:
+
+- **Evictions since the count** have not shown up as free space yet. Without them, each round would evict the same deficit again.
+- **The surplus counts the map's volumes,** and not the servers' used bytes, since a server takes minutes to delete a large volume. A volume without live bytes counts as gone.
+- **Only the servers that answer count,** with both their space and their volumes. So an outage evicts nothing.
+- **Each cache may use a whole surplus.** A share by size would evict a small, growing cache beside a large one, on half-empty disks.
+
+## What failed
+
+A slack of a tenth. In the simulator, with three disks of 16 MiB that turn over in 400 s, writes got 507 within 40 s of the first eviction. A condemned volume enlarges the headroom by up to a sixteenth of a disk, which left too
+little for the delay of four rounds. With an eighth, eight seeds had no refused write, no relocation and no miss of a key that was read, and the cache held 81 to 85% of the space for clients.
+With bodies whose padding wasted a third of each volume and a turnover of 1,600 s, it held 70 to 73%, and was writable too (one seed).

@@ -3,6 +3,7 @@ package collector
 import (
 	"cmp"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -149,6 +150,7 @@ func (p *bucketPlanner) runRound() {
 
 func (p *bucketPlanner) planEvictions(current *clustermap.Map, reports cacheReports, isComplete bool) map[clustermap.BucketID]eviction {
 	evictions, histories := map[clustermap.BucketID]eviction{}, map[clustermap.BucketID]*cacheHistory{}
+	usages := map[clustermap.BucketID]cacheUsage{}
 	for index := range current.Buckets {
 		bucket := &current.Buckets[index]
 		if bucket.Limits.CacheBytes == 0 {
@@ -170,9 +172,34 @@ func (p *bucketPlanner) planEvictions(current *clustermap.Map, reports cacheRepo
 		if isComplete {
 			counted.refreshedBefore = counted.refreshProgress
 		}
-		histories[bucket.ID] = cmp.Or(p.histories[bucket.ID], &cacheHistory{})
-		evictions[bucket.ID] = p.options.planEviction(current, bucket, counted, histories[bucket.ID])
+		usages[bucket.ID], histories[bucket.ID] = counted, cmp.Or(p.histories[bucket.ID], &cacheHistory{})
 	}
-	p.histories = histories
+	if p.histories = histories; isComplete {
+		p.fitCachesToDisks(current, usages)
+	}
+	for id, counted := range usages {
+		evictions[id] = p.options.planEviction(current, current.FindBucket(id), counted, histories[id])
+	}
 	return evictions
+}
+
+// fitCachesToDisks requires usages that count every shard.
+func (p *bucketPlanner) fitCachesToDisks(current *clustermap.Map, usages map[clustermap.BucketID]cacheUsage) {
+	surplus, cachedBytes, allCopiesBytes := p.surplus.Load(), map[clustermap.BucketID]int64{}, int64(0)
+	for id, counted := range usages {
+		cutoff, _ := clustermap.GetCutoff(current, id, "")
+		cachedBytes[id] = counted.slots.GetBytesSince(cutoff) + counted.uploadSlots.GetBytesSince(0)
+		allCopiesBytes += cachedBytes[id] * int64(current.FindBucket(id).Limits.GetCopyCount())
+	}
+	for _, id := range slices.Sorted(maps.Keys(usages)) {
+		bucket, limit := current.FindBucket(id), &p.histories[id].disk
+		limit.applySurplus(surplus, current.ClusterTime, bucket, cachedBytes[id], allCopiesBytes)
+		if limitBytes := limit.getLimit(&bucket.Limits); limitBytes == bucket.Limits.CacheBytes {
+			limit.isLogged = false
+		} else if limitBytes < cachedBytes[id] && !limit.isLogged {
+			limit.isLogged = true
+			p.Logger.Warn("evicting a cache below its size, because the disks are nearly full",
+				"bucket", bucket.Name, "cache_size", bucket.Limits.CacheBytes, "disk_limit", limitBytes)
+		}
+	}
 }

@@ -182,7 +182,9 @@ type environment struct {
 	isUrgent atomic.Bool
 	// mixedVolumes is that of the latest usageReply, or nil.
 	mixedVolumes atomic.Pointer[[]clustermap.VolumeID]
-	failureLog   logging.Limiter
+	// surplus is the latest that this server has measured as the planner, or nil.
+	surplus    atomic.Pointer[diskSurplus]
+	failureLog logging.Limiter
 	// deferralEnd is the Runtime.Now until which the owner may defer quota refusals, or 0. Only the sizeReporter changes it.
 	deferralEnd atomic.Int64
 }

@@ -89,6 +89,7 @@ type cacheHistory struct {
 	awaitedBefore clustermap.ClusterTime
 	// isSaturated is set while so many objects are read that their refreshes make no room.
 	isSaturated bool
+	disk        diskLimit
 }
 
 // limitEviction returns the start of the slot that cutoff falls in, or less if that would evict an object below the minimum age.
@@ -106,7 +107,7 @@ func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucke
 	// Expiry also raises cutoff, and removes no upload.
 	counted.uploadSlots.Prune(bucket.Retention.AbortBefore, current.ClusterTime)
 	counted.slots.AddHistogram(counted.uploadSlots)
-	slots, limitBytes := counted.slots, bucket.Limits.CacheBytes
+	slots, limitBytes := counted.slots, history.disk.getLimit(&bucket.Limits)
 	totalBytes := slots.GetBytesSince(0)
 	required := slots.FindCutoff(max(limitBytes, totalBytes-totalBytes/evictionStepDivisor))
 	// Without growth or credit, no further refresh would start.

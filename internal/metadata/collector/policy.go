@@ -30,6 +30,8 @@ const (
 // storageSpace is the sum over the storage servers that answered.
 type storageSpace struct {
 	usedBytes, freeBytes int64
+	// clientBytes is the used and the free space of the usable servers.
+	clientBytes int64
 	// relocatableBytes is how much relocation can write, with its copies on different hosts. It includes the headroom.
 	relocatableBytes int64
 	// exclusiveBytes is the part of relocatableBytes that neither clients nor repair can take.
@@ -96,7 +98,12 @@ func buildPlan(tracker *volumeTracker, space storageSpace) plan {
 	var backlogBytes int64
 	budget := degradedBudget{space: space, isSpaceShort: space.isShort(current), hostBytes: space.hostBytes}
 	result.conversion = planConversion(current, watched, counts, space.getConversionLimit(current))
-	var blocked []candidate
+	// Copying a cache's objects is no answer to a shortage: eviction frees the same space at no cost, and would soon free the copies too.
+	isCacheClass := listCacheClasses(current)
+	isUrgent := func(listed candidate) bool {
+		return budget.isSpaceShort && (listed.volume.Class >= clustermap.ClassCount || !isCacheClass[listed.volume.Class])
+	}
+	var urgent, blocked []candidate
 	for _, volume := range watched {
 		observed := activity[volume.ID]
 		usage := observed.indexed
@@ -111,15 +118,15 @@ func buildPlan(tracker *volumeTracker, space storageSpace) plan {
 		case counts.countedAt < observed.lastActive.Add(options.GracePeriod):
 		case result.conversion.isBlocked[volume.ID]:
 			blocked = append(blocked, usage)
-		case usage.hasEnoughGarbage(observed.peakLiveBytes, space.isShort(current), options):
+		case isUrgent(usage) && usage.hasEnoughGarbage(observed.peakLiveBytes, true, options):
+			urgent = append(urgent, usage)
+		case usage.hasEnoughGarbage(observed.peakLiveBytes, false, options):
 			candidates = append(candidates, usage)
 		case usage.isSmall():
 			small = append(small, usage)
 		}
 	}
-	if !space.isShort(current) {
-		candidates = deferScan(deferExpiring(candidates, tracker), counts, options)
-	}
+	candidates = append(deferScan(deferExpiring(candidates, tracker), counts, options), urgent...)
 	if len(small) > max(minSmallVolumeCount, current.Volumes.CountVolumes()/smallVolumeShareDivisor) && isMergeWorthItsScan(small, counts) {
 		candidates = append(candidates, small...)
 	}

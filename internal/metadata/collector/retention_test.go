@@ -189,7 +189,23 @@ func TestOldestVolumesOfACacheAreLeftToEviction(t *testing.T) {
 	}
 	require.Equal(t, []clustermap.VolumeID{1, 4, 5, 6, 7, 8, 9, 10}, listCondemned())
 	current.StorageFull = true
-	require.Len(t, listCondemned(), 10)
+	require.Equal(t, []clustermap.VolumeID{1, 4, 5, 6, 7, 8, 9, 10}, listCondemned())
+	current.Buckets[0].Limits = clustermap.BucketLimits{ExpireAfter: time.Hour}
+	require.Len(t, listCondemned(), 10, "nothing evicts the objects of a bucket with a lifetime")
+}
+
+func TestShortageCopiesNoNearlyLiveVolumeOfACache(t *testing.T) {
+	current, _ := newCache(clustermap.BucketLimits{CacheBytes: 5000})
+	counts, activity := &volumeCounts{volumes: map[clustermap.VolumeID]volumeUsage{}, countedAt: hour}, map[clustermap.VolumeID]volumeActivity{}
+	for id, class := range []clustermap.VolumeClass{1: clustermap.ClassExpiring, 2: clustermap.ClassStable} {
+		if id := clustermap.VolumeID(id); id > 0 {
+			current.Volumes = current.Volumes.PutVolume(clustermap.Volume{ID: id, State: clustermap.VolumeSealed, Class: class})
+			counts.volumes[id], activity[id] = volumeUsage{LiveBytes: 94}, volumeActivity{storedBytes: 100, isMeasured: true}
+		}
+	}
+	current.Members, current.StorageFull = make([]clustermap.Member, 1), true
+	planned := buildFirstPlan(current, counts, activity, storageSpace{relocatableBytes: 1 << 20}, new(GetDefaultOptions()))
+	require.Equal(t, []clustermap.VolumeID{2}, planned.condemned)
 }
 
 func TestRowWithoutLiveBytesKeepsItsVolume(t *testing.T) {

@@ -83,6 +83,7 @@ func (p *volumePlanner) endTerm() {
 	if p.tracker != nil {
 		p.tracker, p.reports, p.mixed = nil, newUsageTable(), nil
 	}
+	p.surplus.Store(nil)
 	p.counters.removalLag.Store(0)
 	p.counters.storedBytes.Store(0)
 	p.counters.liveBytes.Store(0)
@@ -121,6 +122,7 @@ func (p *volumePlanner) runRound() {
 // publishPlan seals and condemns volumes, and returns false if that failed.
 func (p *volumePlanner) publishPlan(space storageSpace) bool {
 	next := buildPlan(p.tracker, space)
+	p.surplus.Store(measureSurplus(p.tracker, space))
 	p.mutex.Lock()
 	p.mixed = next.conversion.mixed
 	p.mutex.Unlock()
@@ -170,6 +172,7 @@ func (p *volumePlanner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clu
 		// Only the space of a server that can get a volume counts.
 		if !space.isUnusable[server.Name] {
 			space.freeBytes += status.FreeBytes
+			space.clientBytes += status.UsedBytes + status.FreeBytes
 			hostBytes[server.Host] += status.FreeBytes + status.HeadroomBytes
 			exclusiveBytes[server.Host] += status.HeadroomBytes - status.RepairHeadroomBytes
 			space.serverHosts[server.Name] = server.Host
