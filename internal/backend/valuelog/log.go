@@ -32,7 +32,7 @@ type Options struct {
 	MaxFreeSegments int
 	// MaintenanceInterval is the period between attempts to reclaim space, and between retries of a write.
 	MaintenanceInterval time.Duration
-	// RelocationAge is how long a full segment's values get to be removed before they are moved.
+	// RelocationAge is how long a full segment's values get to be removed before they are moved. It also sets the rate of relocation.
 	RelocationAge time.Duration
 	// GetRelocatableBytes, if set, limits the live bytes of a segment that may be relocated now. It does not block.
 	GetRelocatableBytes func() int64

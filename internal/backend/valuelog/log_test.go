@@ -52,7 +52,7 @@ func reclaimAllSpace(t testing.TB, log *Log) {
 	for hasMore, stepCount := true, 0; hasMore; stepCount++ {
 		require.Less(t, stepCount, 100, "relocation does not converge")
 		var err error
-		hasMore, err = log.reclaimSpace()
+		hasMore, err = log.reclaimSpace(new(int64))
 		require.NoError(t, err)
 	}
 }
@@ -234,7 +234,7 @@ func TestDamagedValueFailsOnlyItsOwnReads(t *testing.T) {
 	data := disk.files[getSegmentName(1)].data
 	data[bytes.Index(data, []byte("first value"))] ^= 1
 	log = openLog(t, disk, getManualOptions())
-	_, err := log.reclaimSpace()
+	_, err := log.reclaimSpace(new(int64))
 	require.ErrorIs(t, err, backendrpc.ErrCorrupt)
 	reclaimAllSpace(t, log)
 	_, err = log.Read([]byte("damaged"))
@@ -294,7 +294,10 @@ func TestRelocationThatLacksSpaceRemovesFreeSegments(t *testing.T) {
 		return nil
 	})
 	relocated := make(chan error, 1)
-	go func() { relocated <- log.relocateValues(log.segments[1]) }()
+	go func() {
+		_, err := log.relocateValues(log.segments[1], testSegmentBytes)
+		relocated <- err
+	}()
 	select {
 	case err := <-relocated:
 		require.NoError(t, err)
@@ -329,6 +332,39 @@ func TestLongLivedKeysPinNoSpace(t *testing.T) {
 	actual, err := recoverContents(disk)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+func TestRelocationRateFollowsTheExcessGarbage(t *testing.T) {
+	const valueBytes, valueCount, roundCount = 64 << 10, 1024, 8
+	options := Options{SegmentBytes: 8 << 20, MaintenanceInterval: time.Hour, RelocationAge: roundCount * time.Hour}
+	log := openLog(t, newSimulatedDisk(), options)
+	defer func() { require.NoError(t, log.Close()) }()
+	for index := range valueCount {
+		putValue(t, log, fmt.Sprint(index), string(make([]byte, valueBytes)))
+	}
+	for index := 0; index < valueCount; index += 2 {
+		require.NoError(t, log.Commit([]localstore.Mutation{{Key: fmt.Append(nil, index), Remove: true}}))
+	}
+	for _, sealed := range log.segments {
+		sealed.sealTime = -options.RelocationAge
+	}
+	runRound := func() (copiedBytes int64) {
+		for hasMore := true; hasMore; {
+			var err error
+			hasMore, err = log.reclaimSpace(&copiedBytes)
+			require.NoError(t, err)
+		}
+		return copiedBytes
+	}
+	const liveBytes = valueBytes * valueCount / 2
+	var rounds []int64
+	for copiedBytes := runRound(); copiedBytes > 0; copiedBytes = runRound() {
+		rounds = append(rounds, copiedBytes)
+		require.Less(t, len(rounds), 100, "relocation does not converge")
+	}
+	require.InEpsilon(t, (liveBytes-liveBytes/garbageDivisor)/roundCount, rounds[0], 0.3)
+	require.LessOrEqual(t, rounds[len(rounds)-1], int64(minRelocationBytes))
+	require.Less(t, log.GetUsedBytes(), int64(liveBytes+liveBytes/garbageDivisor)+2*options.SegmentBytes)
 }
 
 func TestRelocationDoesNotUndoALaterCommit(t *testing.T) {

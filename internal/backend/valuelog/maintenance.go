@@ -18,6 +18,8 @@ const (
 	checkpointFactor = 8
 	// Relocation starts when the garbage of the sparse segments exceeds 1/garbageDivisor of all live bytes.
 	garbageDivisor = 4
+	// minRelocationBytes is the least that one round of maintenance may copy, so that relocation ends in a finite time.
+	minRelocationBytes = 1 << 20
 	// maxOpenReaders is the number of segments that stay open for reading.
 	maxOpenReaders = 2048
 	// relocationRetryDelay gives a peer the time to repair an unreadable value.
@@ -40,29 +42,43 @@ func (l *Log) runMaintenance() {
 			continue
 		case <-ticker.C:
 		}
-		for hasMore := true; hasMore && !l.isClosing(); {
+		for hasMore, copiedBytes := true, int64(0); hasMore && !l.isClosing(); {
 			var err error
-			if hasMore, err = l.reclaimSpace(); err != nil && !l.isClosing() {
+			if hasMore, err = l.reclaimSpace(&copiedBytes); err != nil && !l.isClosing() {
 				l.monitor.ReportError(err)
 			}
 		}
 	}
 }
 
-// reclaimSpace relocates at most one segment, and reports whether it did. A failed checkpoint
-// does not stop the other steps, which may free the space that it needs.
-func (l *Log) reclaimSpace() (hasMore bool, err error) {
+// reclaimSpace relocates at most one segment, and reports whether it did. It adds to copiedBytes, which counts the values
+// that the current round has relocated. A failed checkpoint does not stop the other steps, which may free the space that it needs.
+func (l *Log) reclaimSpace(copiedBytes *int64) (hasMore bool, err error) {
 	err = errors.Join(l.writeCheckpointIfDue(), l.retireSegments())
 	isSpaceLow, keptCount := l.monitor.IsSpaceLow(), l.options.MaxFreeSegments
 	if isSpaceLow {
 		keptCount = 0
 	}
 	err = errors.Join(err, l.removeFreeSegments(keptCount))
-	source := l.selectSparseSegment(isSpaceLow)
-	if source != nil {
-		err = errors.Join(err, l.relocateValues(source))
+	source, excessBytes := l.selectSparseSegment(isSpaceLow)
+	maxBytes := l.getRelocationBudget(excessBytes, isSpaceLow) - *copiedBytes
+	if source == nil || maxBytes <= 0 {
+		return false, err
 	}
-	return source != nil && err == nil, err
+	movedBytes, relocationErr := l.relocateValues(source, maxBytes)
+	*copiedBytes += movedBytes
+	err = errors.Join(err, relocationErr)
+	return err == nil, err
+}
+
+// getRelocationBudget returns the bytes that one round may copy: at that rate, as many as excessBytes are copied in RelocationAge.
+// The excess therefore grows until the rate matches that at which commits leave garbage, and a backlog causes no burst.
+func (l *Log) getRelocationBudget(excessBytes int64, isSpaceLow bool) int64 {
+	roundCount := int64(l.options.RelocationAge / l.options.MaintenanceInterval)
+	if isSpaceLow || roundCount <= 1 {
+		return math.MaxInt64
+	}
+	return max(minRelocationBytes, excessBytes/roundCount)
 }
 
 func (l *Log) writeCheckpointIfDue() error {
@@ -144,7 +160,8 @@ func (s *segment) isSparse() bool {
 }
 
 // selectSparseSegment returns the segment whose relocation frees the most bytes, or nil if none is due.
-func (l *Log) selectSparseSegment(isSpaceLow bool) (selected *segment) {
+// excessBytes is the garbage beyond the share at which relocation starts.
+func (l *Log) selectSparseSegment(isSpaceLow bool) (selected *segment, excessBytes int64) {
 	now, maxLiveBytes := l.runtime.Now(), int64(math.MaxInt64)
 	if l.options.GetRelocatableBytes != nil {
 		maxLiveBytes = l.options.GetRelocatableBytes()
@@ -162,10 +179,10 @@ func (l *Log) selectSparseSegment(isSpaceLow bool) (selected *segment) {
 			}
 		}
 	}
-	if !isSpaceLow && garbageBytes <= liveBytes/garbageDivisor {
-		return nil
+	if excessBytes = garbageBytes - liveBytes/garbageDivisor; !isSpaceLow && excessBytes <= 0 {
+		return nil, 0
 	}
-	return selected
+	return selected, excessBytes
 }
 
 // relocation is a value that was read from source.
@@ -175,8 +192,8 @@ type relocation struct {
 	source location
 }
 
-// relocateValues commits the values of source again. An unreadable one stays where it is, so that its reads keep failing.
-func (l *Log) relocateValues(source *segment) error {
+// relocateValues commits the values of source again, until it has read maxBytes. An unreadable one stays where it is, so that its reads keep failing.
+func (l *Log) relocateValues(source *segment, maxBytes int64) (movedBytes int64, err error) {
 	source.retryTime = l.runtime.Now() + relocationRetryDelay
 	var batch []relocation
 	var readErr error
@@ -190,22 +207,26 @@ func (l *Log) relocateValues(source *segment) error {
 		if !isLive {
 			continue
 		}
+		if movedBytes >= maxBytes {
+			source.retryTime = 0 // The next round continues.
+			break
+		}
 		moved := relocation{key: []byte(key)}
-		var err error
 		if moved.value, moved.source, err = l.readValue(moved.key, readAnywhere); err != nil {
 			if !errors.Is(err, localstore.ErrNotFound) {
 				readErr = fmt.Errorf("relocate key %q: %w", key, err)
 			}
 			continue
 		}
+		movedBytes += int64(len(moved.value.Bytes))
 		if batch, batchBytes = append(batch, moved), batchBytes+cap(moved.value.Bytes); batchBytes >= backgroundWriteBytes {
 			if err := l.commitRelocations(batch); err != nil {
-				return err
+				return movedBytes, err
 			}
 			batch, batchBytes = batch[:0], 0
 		}
 	}
-	return errors.Join(readErr, l.commitRelocations(batch))
+	return movedBytes, errors.Join(readErr, l.commitRelocations(batch))
 }
 
 // commitRelocations skips each key that has changed since its read, and releases the values.
