@@ -10,6 +10,7 @@ import (
 
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/platform/envelope"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -50,6 +51,7 @@ func (l *Log) encodeCheckpoint() (checkpointHeader, []byte) {
 		if header.EntryCount++; header.EntryCount%keysPerLock == 0 {
 			l.mutex.Unlock()
 			runtime.Gosched()
+			sched.CheckTimeSlice()
 			l.mutex.Lock()
 		}
 	}

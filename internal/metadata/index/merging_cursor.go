@@ -7,6 +7,9 @@ import (
 	"tenure/internal/platform/sched"
 )
 
+// entriesPerSliceCheck entries take a flush, a merge or a scan about 100 µs.
+const entriesPerSliceCheck = 128
+
 // cursor reads entries in ascending key order, one for each key. Both methods
 // return nil at the end, after which only seekEntry may be called. An entry is
 // valid until the next call.
@@ -27,6 +30,7 @@ type mergingCursor struct {
 	// heap is a binary min-heap of the sources that are not exhausted.
 	heap        []heapItem
 	previousKey []byte
+	readCount   int
 }
 
 type heapItem struct {
@@ -86,6 +90,9 @@ func (m *mergingCursor) seekEntry(key []byte) (*entry, error) {
 
 // readEntry is as in cursor.
 func (m *mergingCursor) readEntry() (*entry, error) {
+	if m.readCount++; m.readCount%entriesPerSliceCheck == 0 {
+		sched.CheckTimeSlice()
+	}
 	m.previousKey = append(m.previousKey[:0], m.heap[0].current.key...)
 	for {
 		next, err := m.sources[m.heap[0].sourceIndex].readEntry()
