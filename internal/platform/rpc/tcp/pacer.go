@@ -5,8 +5,8 @@ import "time"
 const (
 	// maxReplyDelay limits a sample, so that a call that waits for a handoff does not delay later ones.
 	maxReplyDelay = 100 * time.Millisecond
-	// maxHeldBytes is the size from which a batch gains nothing by growing.
-	maxHeldBytes = 64 << 10
+	// maxHeldBytes is the size from which a write is worth its packet and its wake-up: about four puts.
+	maxHeldBytes = 1 << 10
 )
 
 // pacer holds back a connection's requests while its previous write has no reply, for at most the mean

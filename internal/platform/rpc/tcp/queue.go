@@ -95,7 +95,7 @@ func (q *sendQueue) enqueueLocked(header frameHeader, message msgp.Marshaler, at
 		size += max(len(attachment.Bytes), buffer.Alignment)
 	}
 	q.batch.encoded = encoded
-	if q.batch.frameCount++; q.batch.frameCount == 1 {
+	if q.batch.frameCount++; q.batch.memoryBytes < maxHeldBytes && (q.batch.frameCount == 1 || q.batch.memoryBytes+size >= maxHeldBytes) {
 		q.requestWriteLocked()
 	}
 	q.batch.memoryBytes += size
