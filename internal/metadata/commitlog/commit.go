@@ -13,8 +13,6 @@ const (
 	retryDelay            = 20 * time.Millisecond
 	// maxSpareBytes limits the buffer of a written batch that the next one reuses.
 	maxSpareBytes = 1 << 20
-	// efficientBatchCount decisions cost about as much CPU time as the eight calls and six syncs of their commit. See journal/owner-batches.md.
-	efficientBatchCount = 128
 	// latencySampleCount is the number of calls over which their mean time is smoothed.
 	latencySampleCount = 8
 )
@@ -41,12 +39,12 @@ func (l *Log) startWriter() {
 	l.runtime.GoOnLoop(l.writeBatch)
 }
 
-// waitForPacer lets the open batch collect more decisions, unless it is large enough, or until WaitForCommit waits for it.
+// waitForPacer lets the open batch collect more decisions, until WaitForCommit waits for it.
 func (l *Log) waitForPacer() {
 	for {
 		l.mutex.Lock()
 		delay := l.pacer.GetDelay(l.runtime.Now())
-		isUrgent := l.awaitedSequence == l.getOpenSequence() || len(l.getOpenBatch().waiters) >= efficientBatchCount
+		isUrgent := l.awaitedSequence == l.getOpenSequence()
 		l.mutex.Unlock()
 		if delay == 0 || isUrgent || !l.awaitedChanged.Wait(delay) {
 			return

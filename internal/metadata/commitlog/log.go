@@ -135,7 +135,6 @@ func Start(ctx context.Context, runtime sched.Runtime, store backend.Backend, in
 	log := &Log{
 		runtime: runtime, store: store, incarnation: incarnation, partition: getPartition(incarnation), options: options, logger: logger,
 		pending: []*pendingBatch{{}}, spare: &pendingBatch{}, protection: protection{copyEnded: runtime.NewSignal()}, awaitedChanged: runtime.NewSignal(),
-		pacer: sched.BatchPacer{EfficientCount: efficientBatchCount},
 	}
 	log.ctx, log.cancel = context.WithCancel(ctx)
 	log.startRenewal()

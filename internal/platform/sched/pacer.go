@@ -1,16 +1,18 @@
 package sched
 
 import (
-	"cmp"
+	"math"
 	"time"
 )
 
 const (
-	// EfficientBatchCount is the number of requests from which a larger batch saves little for each.
-	EfficientBatchCount = 16
+	// maxTotalInterval limits the interval multiplied by the requests that arrive in it. A batch's fixed cost for each request
+	// falls as their wait rises, so the best interval is inversely proportional to the square root of their rate.
+	maxTotalInterval = 90 * time.Millisecond
 	// maxBatchInterval limits the time from the start of one batch to that of the next.
 	maxBatchInterval = 8 * time.Millisecond
-	// queueingFactor is the interval between batches, as a multiple of their queueing delay.
+	// queueingFactor is the interval between batches, as a multiple of their queueing delay. Each concurrent request adds 1,
+	// since many clients lose less by a pause than few.
 	queueingFactor = 12
 	// timerResolution is the unit to which an event loop rounds a timeout up.
 	timerResolution = time.Millisecond
@@ -19,22 +21,19 @@ const (
 	baseSampleCount = 4096
 )
 
-// BatchPacer spaces small batches while their receivers are busy, since a batch costs those a wake-up and a sync whatever its size.
+// BatchPacer spaces batches while their receivers are busy, since a batch costs those a wake-up and a sync whatever its size.
 //
 // The interval is proportional to the queueing delay: the mean latency beyond twice the lowest. So idle receivers and a long round trip
 // cause none, and a few clients in a closed loop keep their rate. A lone client is never delayed. See journal/batch-pacing.md.
 //
 // Its zero value is ready to use. It is not safe for concurrent use.
 type BatchPacer struct {
-	// EfficientCount, unless it is 0, replaces EfficientBatchCount for batches with a higher fixed cost.
-	EfficientCount int
-
 	startTime                time.Duration
 	meanLatency, baseLatency time.Duration
 	// meanArrivalInterval is the time between two requests.
 	meanArrivalInterval time.Duration
-	// isConcurrent is set if the last batch that ended had several requests, or another waited for it.
-	isConcurrent bool
+	// concurrentCount counts the requests of the last batch that ended, and those that waited for it.
+	concurrentCount int
 }
 
 // RecordStart notes a batch of requestCount requests that starts at now.
@@ -52,15 +51,15 @@ func (p *BatchPacer) RecordEnd(latency time.Duration, requestCount int) {
 	latency = min(latency, 2*p.baseLatency+maxBatchInterval) // One stall must not space many later batches.
 	p.baseLatency = min(latency, p.baseLatency+(latency-p.baseLatency)/baseSampleCount)
 	p.meanLatency += (latency - p.meanLatency) / meanSampleCount
-	p.isConcurrent = requestCount > 1
+	p.concurrentCount = requestCount
 }
 
 // GetDelay returns how long the next batch should still collect requests at now, or 0.
 func (p *BatchPacer) GetDelay(now time.Duration) time.Duration {
-	if !p.isConcurrent {
+	if p.concurrentCount <= 1 {
 		return 0
 	}
-	fillTime := time.Duration(cmp.Or(p.EfficientCount, EfficientBatchCount)) * p.meanArrivalInterval
-	interval := min(queueingFactor*(p.meanLatency-2*p.baseLatency), fillTime, maxBatchInterval)
+	fillTime := time.Duration(math.Sqrt(float64(maxTotalInterval) * float64(p.meanArrivalInterval)))
+	interval := min(time.Duration(queueingFactor+p.concurrentCount)*(p.meanLatency-2*p.baseLatency), fillTime, maxBatchInterval)
 	return max(0, (p.startTime + interval - now).Round(timerResolution))
 }

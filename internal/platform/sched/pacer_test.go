@@ -22,7 +22,7 @@ func runBatches(pacer *sched.BatchPacer, now *time.Duration, count, requestCount
 	return delay
 }
 
-func TestBatchPacerDelaysOnlySmallBatchesOfSeveralClientsToBusyReceivers(t *testing.T) {
+func TestBatchPacerDelaysOnlyBatchesOfSeveralClientsToBusyReceivers(t *testing.T) {
 	for name, test := range map[string]struct {
 		requestCount                     int
 		lowestLatency, latency, expected time.Duration
@@ -32,7 +32,8 @@ func TestBatchPacerDelaysOnlySmallBatchesOfSeveralClientsToBusyReceivers(t *test
 		"idle receivers":    {3, idleLatency, 2 * idleLatency, 0},
 		"long round trip":   {3, 3 * time.Millisecond, 5 * time.Millisecond, 0},
 		"lone client":       {1, idleLatency, 3 * time.Millisecond, 0},
-		"efficient batches": {sched.EfficientBatchCount, idleLatency, 3 * time.Millisecond, 0},
+		"larger batches":    {16, idleLatency, 3 * time.Millisecond, 2 * time.Millisecond},
+		"efficient batches": {32, idleLatency, 3 * time.Millisecond, 0},
 		"stalled receivers": {3, idleLatency, time.Second, 0},
 	} {
 		var pacer sched.BatchPacer

@@ -18,8 +18,10 @@ const (
 	// A batch of efficientBatchBytes or efficientBatchCount bodies costs little for each body. It is worth waking another
 	// event loop for, so that no loop sends the bodies of all others, and it waits at most minOverlapDelay for the one in flight.
 	efficientBatchBytes = 64 << 10
-	efficientBatchCount = sched.EfficientBatchCount
+	efficientBatchCount = 16
 	minOverlapDelay     = 4 * time.Millisecond
+	// The pacer counts a batch as at least one request for each pacedRequestBytes.
+	pacedRequestBytes = 8 << 10
 	// A smaller batch waits until the one in flight has taken overlapFactor times the mean latency.
 	overlapFactor = 2
 )
@@ -124,7 +126,7 @@ func (b *batcher) scheduleBatch(loopIndex int, sender *writeGroup) {
 
 func (b *batcher) flushBatch() {
 	b.mutex.Lock()
-	if delay := b.pacer.GetDelay(b.appender.runtime.Now()); delay > 0 && !b.isEfficient() {
+	if delay := b.pacer.GetDelay(b.appender.runtime.Now()); delay > 0 && b.size < smallBodyBytes {
 		b.mutex.Unlock()
 		b.appender.runtime.Sleep(delay)
 		b.mutex.Lock()
@@ -141,7 +143,7 @@ func (b *batcher) sendAndUnlock() {
 	b.groups, b.writeCount, b.size = nil, 0, 0
 	sentAt := b.appender.runtime.Now()
 	b.sentCount, b.isInFlight, b.sentAt = number, true, sentAt
-	b.pacer.RecordStart(sentAt, writeCount)
+	b.pacer.RecordStart(sentAt, max(writeCount, size/pacedRequestBytes))
 	b.mutex.Unlock()
 
 	records := allocateRecords(size)
