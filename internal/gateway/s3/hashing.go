@@ -3,6 +3,7 @@ package s3
 import (
 	"hash"
 	"runtime"
+	"slices"
 
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/eventloop"
@@ -13,6 +14,8 @@ import (
 const (
 	// hashBlockBytes takes MD5 about a millisecond, which is long beside waking a thread.
 	hashBlockBytes = 512 << 10
+	// bytesPerSliceCheck takes MD5 about 100 µs.
+	bytesPerSliceCheck = 64 << 10
 	// minPipelinedBytes is the size from which a body's MD5 overlaps its transfer.
 	minPipelinedBytes = 4 * hashBlockBytes
 )
@@ -63,7 +66,10 @@ func (p *hashPipeline) startBlock() {
 		return
 	}
 	p.server.loops.Go(func() {
-		p.hash.Write(block.Bytes)
+		for part := range slices.Chunk(block.Bytes, bytesPerSliceCheck) {
+			p.hash.Write(part)
+			sched.CheckTimeSlice()
+		}
 		p.server.hashingCount.Add(-1)
 		p.done.Notify()
 	})

@@ -34,8 +34,15 @@ func yieldProcessor()
 // processorHolderCount counts the loops of all pools that are not parked.
 var processorHolderCount atomic.Int32
 
-// CountFreeProcessors returns the number of Go's processors that no loop holds.
-func CountFreeProcessors() int { return runtime.GOMAXPROCS(0) - int(processorHolderCount.Load()) }
+// CountFreeProcessors returns the number of Go's processors that no loop holds, and for which the process has a core.
+func CountFreeProcessors() int {
+	count := runtime.GOMAXPROCS(0)
+	var cores unix.CPUSet
+	if unix.SchedGetaffinity(0, &cores) == nil {
+		count = min(count, cores.Count())
+	}
+	return count - int(processorHolderCount.Load())
+}
 
 // poller is an epoll set. While events are frequent, it waits in a raw system call, which
 // keeps the thread and its Go processor: the kernel then wakes exactly the thread that does
