@@ -54,8 +54,10 @@ func newStorageFixture(t *testing.T, c *extenttest.Cluster, gatewayCount int) *s
 		c.AddVolume(index, (index+1)%len(c.Servers))
 	}
 	f.publishMap(func(next *clustermap.Map) { next.Volumes = c.Maps.GetMap().Volumes })
+	options := extent.GetDefaultOptions()
+	options.CacheBytes = 32 * mebibyte // It holds every small body and no large one, so each transfer needs the disks.
 	for range gatewayCount {
-		data := extent.NewClient(t.Context(), c.Gateway.GetEndpoint(), c.Maps, extent.GetDefaultOptions(), slog.New(slog.DiscardHandler))
+		data := extent.NewClient(t.Context(), c.Gateway.GetEndpoint(), c.Maps, options, slog.New(slog.DiscardHandler))
 		dependencies := gateway.Dependencies{Endpoint: c.Gateway.GetEndpoint(), Watcher: f.watcher, Data: data}
 		f.gateways, f.clients = append(f.gateways, gateway.New(dependencies, gateway.GetDefaultOptions())), append(f.clients, data)
 	}

@@ -92,7 +92,7 @@ type S3 struct {
 	AccessKey       string   `toml:"access_key" comment:"The administrator's credentials. Create keys for clients with 'tenure key create'."`
 	SecretKey       string   `toml:"secret_key,omitempty" secret:"true"`
 	Region          string   `toml:"region"`
-	CacheSize       ByteSize `toml:"cache_size" comment:"Memory of each gateway's cache of small bodies."`
+	CacheSize       ByteSize `toml:"cache_size" comment:"Memory of each gateway's cache of bodies."`
 	Domain          string   `toml:"domain" comment:"If set, BUCKET.DOMAIN addresses a bucket (virtual-host style)."`
 	CertificateFile string   `toml:"certificate_file" comment:"If both are set, gateways serve HTTPS."`
 	KeyFile         string   `toml:"key_file"`

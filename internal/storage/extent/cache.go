@@ -1,6 +1,8 @@
 package extent
 
 import (
+	"bytes"
+	"slices"
 	"sync"
 
 	"tenure/internal/object"
@@ -12,9 +14,13 @@ const (
 	// cacheEntryOverhead estimates the memory of an entry beside its body.
 	cacheEntryOverhead = 160
 	maxCacheHitCount   = 3
+	// maxRangeShareDivisor limits the range whose segments are cached to a share of the capacity, so that one download cannot replace everything.
+	maxRangeShareDivisor = 16
+	// recentMissCount is the number of missed segments that a shard remembers. With the default capacity, they would fill it twice.
+	recentMissCount = 16
 )
 
-// bodyCache holds small bodies by pointer. A pointer's bytes never change, so an entry is never stale.
+// bodyCache holds small bodies, and the segments of large ones, by pointer. A pointer's bytes never change, so an entry is never stale.
 type bodyCache struct {
 	shardBytes int64
 	shards     [cacheShardCount]cacheShard
@@ -27,6 +33,9 @@ type cacheShard struct {
 	oldest, newest      *cacheEntry
 	usedBytes           int64
 	hitCount, missCount uint64
+	// recentMisses is a ring, whose oldest element is at nextMissIndex.
+	recentMisses  [recentMissCount]object.Piece
+	nextMissIndex int
 }
 
 type cacheEntry struct {
@@ -48,8 +57,43 @@ func (c *bodyCache) isCacheable(piece object.Piece) bool {
 	return piece.Length <= min(smallBodyBytes, c.shardBytes/4)
 }
 
+// areSegmentsCacheable reports whether a read of length bytes may use getSegment and offerSegment.
+func (c *bodyCache) areSegmentsCacheable(length int64) bool {
+	return length <= c.shardBytes*cacheShardCount/maxRangeShareDivisor
+}
+
+// getSegment returns the read-only bytes of selected, or nil.
+func (c *bodyCache) getSegment(selected segment) []byte {
+	return c.getBody(selected.getCacheKey(), true)
+}
+
+// offerSegment keeps a copy of data if selected was offered recently. Most large bodies are read once, and a copy of those would only evict others.
+func (c *bodyCache) offerSegment(selected segment, data []byte) {
+	key := selected.getCacheKey()
+	if key.Length <= c.shardBytes/4 && c.getShard(key).recordMiss(key) {
+		c.addBody(key, bytes.Clone(data))
+	}
+}
+
+// getCacheKey equals the piece if s covers all of it.
+func (s segment) getCacheKey() object.Piece {
+	key := s.piece
+	key.Offset, key.Length = key.Offset+s.offset, s.length
+	return key
+}
+
+// recordMiss reports whether key is among the recent misses.
+func (s *cacheShard) recordMiss(key object.Piece) (isRepeated bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isRepeated = slices.Contains(s.recentMisses[:], key); !isRepeated {
+		s.recentMisses[s.nextMissIndex], s.nextMissIndex = key, (s.nextMissIndex+1)%recentMissCount
+	}
+	return isRepeated
+}
+
 func (c *bodyCache) getShard(piece object.Piece) *cacheShard {
-	return &c.shards[(uint64(piece.Checksum)^uint64(piece.Offset))%cacheShardCount]
+	return &c.shards[(uint64(piece.Checksum)^uint64(piece.Offset/chunkPayloadBytes))%cacheShardCount]
 }
 
 // getBody returns a read-only body, or nil.

@@ -6,7 +6,7 @@ import "time"
 type Options struct {
 	// MemoryBytes limits the buffers of the bodies that are being written, and of read-ahead. See memoryBudgets.
 	MemoryBytes int64
-	// CacheBytes limits the cache of small bodies. 0 disables it. See journal/body-cache.md.
+	// CacheBytes limits the cache of bodies. 0 disables it. See journal/body-cache.md.
 	CacheBytes int64
 	// StreamDepth is the number of 1 MiB appends or reads that one large body keeps in flight.
 	StreamDepth int

@@ -84,7 +84,7 @@ func (c *Client) OpenLimited(pieces []object.Piece, offset, length int64, limite
 		}
 		return newMemoryReader(body[offset : offset+length]), nil
 	}
-	reader := &streamReader{client: c, limiter: limiter, pieces: pieces, offset: offset, unrequestedBytes: length}
+	reader := &streamReader{client: c, limiter: limiter, pieces: pieces, offset: offset, unrequestedBytes: length, usesCache: c.cache.areSegmentsCacheable(length)}
 	err := reader.loadSegment()
 	// A segment that was requested ahead may fail, and is then read again much later.
 	if loadedBytes := int64(len(reader.unread)); err == nil && loadedBytes < length {
@@ -145,7 +145,9 @@ const minSegmentRecordCount = smallBodyBytes/record.PayloadSize + 2
 
 type pendingSegment struct {
 	segment
-	fetch *fetch
+	// Either fetch or cached is set.
+	fetch  *fetch
+	cached []byte
 	// memoryBytes is the share of memoryBudgets.readAhead that the segment holds.
 	memoryBytes int64
 	// waitsForLastReplica is set by ResumeRead.
@@ -158,7 +160,8 @@ type pendingSegment struct {
 type streamReader struct {
 	client *Client
 	// limiter may be nil.
-	limiter flow.TransferLimiter
+	limiter   flow.TransferLimiter
+	usesCache bool
 	// The next segment to request starts at offset within the concatenation of pieces.
 	pieces           []object.Piece
 	offset           int64
@@ -188,8 +191,7 @@ func (r *streamReader) requestSegments() error {
 		default:
 			next.segment = getSegment(r.pieces[0], r.offset, r.unrequestedBytes, minSegmentRecordCount)
 		}
-		var err error
-		if next.fetch, err = r.startSegment(next.segment); next.fetch == nil {
+		if isStarted, err := r.startSegment(&next); !isStarted {
 			c.memory.readAhead.releaseMemory(getAccessKey(r.limiter), next.memoryBytes)
 			return err
 		}
@@ -199,8 +201,11 @@ func (r *streamReader) requestSegments() error {
 	return nil
 }
 
-// startSegment returns nil and no error if the limiter has no room for reading ahead.
-func (r *streamReader) startSegment(next segment) (_ *fetch, err error) {
+// startSegment returns false and no error if the limiter has no room for reading ahead.
+func (r *streamReader) startSegment(next *pendingSegment) (isStarted bool, err error) {
+	if r.usesCache {
+		next.cached = r.client.cache.getSegment(next.segment)
+	}
 	var permit *flow.Permit
 	switch {
 	case r.limiter == nil:
@@ -210,9 +215,14 @@ func (r *streamReader) startSegment(next segment) (_ *fetch, err error) {
 		permit = r.limiter.TryStartStep(int(next.length))
 	}
 	if r.limiter != nil && permit == nil {
-		return nil, err
+		return false, err
 	}
-	return r.client.reader.startFetch(next.getRequest(), permit)
+	if next.cached != nil { // It still is a step, since only the first may be refused. Its latency says nothing about the storage servers.
+		permit.Suspend()
+		return true, nil
+	}
+	next.fetch, err = r.client.reader.startFetch(next.getRequest(), permit)
+	return next.fetch != nil, err
 }
 
 // loadSegment makes the next segment's bytes unread, or returns io.EOF.
@@ -225,6 +235,11 @@ func (r *streamReader) loadSegment() error {
 		return io.EOF
 	}
 	next := r.pending[0]
+	if next.cached != nil {
+		r.pending[0] = pendingSegment{} // An evicted segment must not stay in memory without its budget.
+		r.pending, r.currentMemoryBytes, r.unread = r.pending[1:], next.memoryBytes, next.cached
+		return nil
+	}
 	records, err := r.client.reader.finishFetch(next.fetch, next.waitsForLastReplica)
 	if errors.Is(err, errOneReplicaDeleted) {
 		return err // next stays pending for ResumeRead.
@@ -238,7 +253,9 @@ func (r *streamReader) loadSegment() error {
 	if err := next.extractPayload(data, records.Bytes); err != nil {
 		return err
 	}
-	r.unread = data
+	if r.unread = data; r.usesCache {
+		r.client.cache.offerSegment(next.segment, data)
+	}
 	return nil
 }
 

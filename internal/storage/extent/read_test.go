@@ -165,6 +165,31 @@ func TestCacheKeepsHotBodiesWithinItsLimit(t *testing.T) {
 	})
 }
 
+func TestCacheKeepsOnlyTheLargeBodiesThatAreReadAgain(t *testing.T) {
+	const cacheBytes = 128 << 20
+	extenttest.Run(t, 6, 2, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		c.ConfigureClient(func(options *extent.Options) { options.CacheBytes = cacheBytes })
+		countFetches := func(pieces []object.Piece, data []byte, offset, length int) uint64 {
+			previousCount := c.Client.GetStatistics().ReadCount
+			received, err := c.Read(pieces, offset, length)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(data[offset:offset+length], received))
+			return c.Client.GetStatistics().ReadCount - previousCount
+		}
+		const size, oversize = 3_000_000, cacheBytes/16 + 1
+		body, oversized := c.Write(size), c.Write(oversize)
+		for range 3 {
+			require.Positive(t, countFetches(oversized.Pieces, oversized.Data, 0, oversize))
+		}
+		require.Positive(t, countFetches(body.Pieces, body.Data, 0, size))
+		require.Zero(t, c.Client.GetStatistics().CacheBytes)
+		require.Positive(t, countFetches(body.Pieces, body.Data, 0, size))
+		require.Zero(t, countFetches(body.Pieces, body.Data, 0, size))
+		require.EqualValues(t, 2, countFetches(body.Pieces, body.Data, 7, size-8), "a range shares only its whole segments")
+	})
+}
+
 func TestVerifyPieceReportsEachCopy(t *testing.T) {
 	extenttest.Run(t, 7, 2, func(c *extenttest.Cluster) {
 		c.AddVolume(0, 1)
