@@ -154,8 +154,11 @@ func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int
 }
 
 // commitWrite returns the outcome of write. It never deletes the write's pieces (R17).
-// A put may make its first call in startCommit instead, which must exclude every write that needs a step before that call.
+// A put first runs it with mustNotWait, so a step that may wait must return errMustWait then.
 func (g *Gateway) commitWrite(write *pendingWrite) (metadatarpc.Outcome, error) {
+	if write.mustNotWait && (write.turn != nil || write.isRefused()) {
+		return metadatarpc.Outcome{}, errMustWait
+	}
 	if write.turn != nil {
 		if reply, err := g.sendInTurn(write); err != nil {
 			return metadatarpc.Outcome{}, err
@@ -204,6 +207,9 @@ func (g *Gateway) commitPointer(write *pendingWrite) (metadatarpc.Outcome, error
 // sendWrite returns the outcome that a deleted bucket of the same name holds for write (R15), or else the reply of its key's owner.
 func (g *Gateway) sendWrite(write *pendingWrite) (reply *metadatarpc.Reply, err error) {
 	if write.format1 != (fingerprintPair{}) {
+		if write.mustNotWait {
+			return nil, errMustWait
+		}
 		if reply, err := g.findFormat1Outcome(write); reply != nil || err != nil {
 			return reply, err
 		}
@@ -225,6 +231,11 @@ func (g *Gateway) sendWrite(write *pendingWrite) (reply *metadatarpc.Reply, err 
 
 // sendToCurrentBucket is one attempt of sendWrite.
 func (g *Gateway) sendToCurrentBucket(write *pendingWrite, deadline time.Duration) (*metadatarpc.Reply, error) {
+	if bucket := g.bucketIndex.FindBucket(g.watcher.GetMap(), write.name.Bucket); bucket != nil && bucket.ID == write.request.Bucket {
+		return g.sendToBucket(write, deadline)
+	} else if write.mustNotWait {
+		return nil, errMustWait
+	}
 	bucket, err := g.resolveBucket(write.name.Bucket)
 	if errors.Is(err, object.ErrNoSuchBucket) {
 		return g.refuseAbsentBucket(write, deadline)
@@ -241,6 +252,9 @@ func (g *Gateway) sendToCurrentBucket(write *pendingWrite, deadline time.Duratio
 func (g *Gateway) sendToBucket(write *pendingWrite, deadline time.Duration) (*metadatarpc.Reply, error) {
 	if reply, err := g.findEarlierOutcome(write, deadline); reply != nil || err != nil {
 		return reply, err
+	}
+	if write.mustNotWait {
+		return nil, errReadyToSend
 	}
 	return g.router.Call(g.watcher.GetMap().GetShardID(write.request.Bucket, write.name.Key), &write.request, deadline)
 }
@@ -276,6 +290,8 @@ func (g *Gateway) findEarlierOutcome(write *pendingWrite, deadline time.Duration
 	}
 	if len(write.deletedBuckets) == 0 {
 		return nil, nil
+	} else if write.mustNotWait {
+		return nil, errMustWait
 	}
 	query := metadatarpc.Write{Operation: metadatarpc.OperationFindOutcome, Stamp: write.Stamp, Format3Fingerprint: write.Format3Fingerprint, Details: write.Details}
 	query.Object.Creator = write.Object.Creator

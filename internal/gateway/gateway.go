@@ -188,14 +188,13 @@ func (g *Gateway) resolveBucket(name string) (*clustermap.Bucket, error) {
 }
 
 // runInBucket calls attempt until the owners accept the bucket ID that it is given.
-func (g *Gateway) runInBucket(name string, attempt func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error)) error {
-	deadline := g.getRequestDeadline()
+func (g *Gateway) runInBucket(name string, deadline time.Duration, attempt func(bucket clustermap.BucketID) (accepted bool, err error)) error {
 	for {
 		bucket, err := g.resolveBucket(name)
 		if err != nil {
 			return err
 		}
-		if accepted, err := attempt(bucket.ID, deadline); accepted || err != nil {
+		if accepted, err := attempt(bucket.ID); accepted || err != nil {
 			return err
 		}
 		if err := g.waitForBucketChange(name, deadline); err != nil {
@@ -215,9 +214,14 @@ func (g *Gateway) waitForBucketChange(name string, deadline time.Duration) error
 }
 
 // callOwner sends a read to the owner of name. It first admits the read, if request has a Permit.
-func (g *Gateway) callOwner(name object.Name, request *metadatarpc.Request) (reply *metadatarpc.Reply, err error) {
-	err = g.runInBucket(name.Bucket, func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error) {
-		if err := g.admitRead(request, bucket, name.Key, false); err != nil {
+func (g *Gateway) callOwner(name object.Name, request *metadatarpc.Request) (*metadatarpc.Reply, error) {
+	return g.callOwnerUntil(name, request, false, g.getRequestDeadline())
+}
+
+// callOwnerUntil is callOwner for a read that already has a deadline. isAdmitted is as in admitRead.
+func (g *Gateway) callOwnerUntil(name object.Name, request *metadatarpc.Request, isAdmitted bool, deadline time.Duration) (reply *metadatarpc.Reply, err error) {
+	err = g.runInBucket(name.Bucket, deadline, func(bucket clustermap.BucketID) (accepted bool, err error) {
+		if err := g.admitRead(request, bucket, name.Key, isAdmitted); err != nil {
 			return false, err
 		}
 		defer request.Permit.Release()

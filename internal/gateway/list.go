@@ -23,7 +23,8 @@ const skipRoundCost = 1000 / listEntriesPerCost
 
 // ListEntries merges one page from all owners. It includes every write that was acknowledged before it began.
 func (g *Gateway) ListEntries(input *object.ListInput) (page object.ListPage, err error) {
-	err = g.runInBucket(input.Bucket, func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error) {
+	deadline := g.getRequestDeadline()
+	err = g.runInBucket(input.Bucket, deadline, func(bucket clustermap.BucketID) (accepted bool, err error) {
 		permit := &flow.Permit{Destination: g.admission.listings, Tenant: flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket},
 			Cost: 1 + input.Limit/listEntriesPerCost}
 		if err := g.admitRequest(permit, input.Client, permit.Cost); err != nil {

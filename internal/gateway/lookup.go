@@ -90,12 +90,14 @@ func (l *pendingLookup) HandleResult(reply *metadatarpc.Reply, err error) {
 	}
 }
 
+// resendRequest continues as any other read, in a task.
 func (l *pendingLookup) resendRequest() {
-	if err := l.gateway.waitForBucketChange(l.name.Bucket, l.deadline); err != nil {
-		l.finishLookup(nil, err)
-	} else {
-		l.sendRequest()
+	var reply *metadatarpc.Reply
+	err := l.gateway.waitForBucketChange(l.name.Bucket, l.deadline)
+	if err == nil {
+		reply, err = l.gateway.callOwnerUntil(l.name, &l.request, l.isAdmitted, l.deadline)
 	}
+	l.HandleResult(reply, err)
 }
 
 func (l *pendingLookup) decodeVersion(reply *metadatarpc.Reply) (*object.Object, error) {

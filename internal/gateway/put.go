@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"time"
 
 	"tenure/internal/metadata/metadatarpc"
@@ -9,11 +10,19 @@ import (
 	"tenure/internal/platform/sched"
 )
 
+// These end commitWrite while mustNotWait is set: at the call to the key's owner, and before any other step that may wait.
+var (
+	errReadyToSend = errors.New("the write needs only the call to its owner")
+	errMustWait    = errors.New("the write needs a step that may wait")
+)
+
 // putState is the part of a pendingWrite that only StartPut uses.
 type putState struct {
 	gateway  *Gateway
 	input    *object.PutInput
 	receiver sched.Receiver[object.WriteResult]
+	// mustNotWait is set while startCommit runs commitWrite.
+	mustNotWait bool
 	// sentDeadline is that of the call which startCommit has made.
 	sentDeadline time.Duration
 	// hasFirstResult is set while reply and firstErr hold the result of that call, with which sendWrite continues.
@@ -71,11 +80,9 @@ func (write *pendingWrite) startCommit(storeErr error) {
 	}
 	write.setPutFingerprint(write.input)
 	g := write.gateway
-	current := g.watcher.GetMap()
-	bucket := g.bucketIndex.FindBucket(current, write.name.Bucket)
-	// These are the puts for which commitWrite would do more before its first call.
-	if write.turn != nil || write.isRefused() || write.format1 != (fingerprintPair{}) || len(write.deletedBuckets) > 0 ||
-		bucket == nil || bucket.ID != write.request.Bucket || current.IsStampExpired(write.Stamp) {
+	write.mustNotWait = true
+	_, err := g.commitWrite(write)
+	if write.mustNotWait = false; !errors.Is(err, errReadyToSend) {
 		write.commitInTask()
 		return
 	}
