@@ -215,11 +215,11 @@ func (g *Gateway) waitForBucketChange(name string, deadline time.Duration) error
 
 // callOwner sends a read to the owner of name. It first admits the read, if request has a Permit.
 func (g *Gateway) callOwner(name object.Name, request *metadatarpc.Request) (*metadatarpc.Reply, error) {
-	return g.callOwnerUntil(name, request, false, g.getRequestDeadline())
+	return g.sendRead(name, request, false, g.getRequestDeadline())
 }
 
-// callOwnerUntil is callOwner for a read that already has a deadline. isAdmitted is as in admitRead.
-func (g *Gateway) callOwnerUntil(name object.Name, request *metadatarpc.Request, isAdmitted bool, deadline time.Duration) (reply *metadatarpc.Reply, err error) {
+// sendRead is callOwner for a read that already has a deadline. isAdmitted is as in admitRead.
+func (g *Gateway) sendRead(name object.Name, request *metadatarpc.Request, isAdmitted bool, deadline time.Duration) (reply *metadatarpc.Reply, err error) {
 	err = g.runInBucket(name.Bucket, deadline, func(bucket clustermap.BucketID) (accepted bool, err error) {
 		if err := g.admitRead(request, bucket, name.Key, isAdmitted); err != nil {
 			return false, err

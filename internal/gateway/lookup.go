@@ -95,7 +95,7 @@ func (l *pendingLookup) resendRequest() {
 	var reply *metadatarpc.Reply
 	err := l.gateway.waitForBucketChange(l.name.Bucket, l.deadline)
 	if err == nil {
-		reply, err = l.gateway.callOwnerUntil(l.name, &l.request, l.isAdmitted, l.deadline)
+		reply, err = l.gateway.sendRead(l.name, &l.request, l.isAdmitted, l.deadline)
 	}
 	l.HandleResult(reply, err)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"runtime"
 
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/platform/envelope"
@@ -50,8 +49,7 @@ func (l *Log) encodeCheckpoint() (checkpointHeader, []byte) {
 		encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(encoded, value.segment), value.offset)
 		if header.EntryCount++; header.EntryCount%keysPerLock == 0 {
 			l.mutex.Unlock()
-			runtime.Gosched()
-			sched.CheckTimeSlice()
+			sched.YieldToRequests()
 			l.mutex.Lock()
 		}
 	}

@@ -14,8 +14,8 @@ import (
 const (
 	// hashBlockBytes takes MD5 about a millisecond, which is long beside waking a thread.
 	hashBlockBytes = 512 << 10
-	// bytesPerSliceCheck takes MD5 about 100 µs.
-	bytesPerSliceCheck = 64 << 10
+	// bytesPerYield takes MD5 about 100 µs.
+	bytesPerYield = 64 << 10
 	// minPipelinedBytes is the size from which a body's MD5 overlaps its transfer.
 	minPipelinedBytes = 4 * hashBlockBytes
 )
@@ -66,9 +66,9 @@ func (p *hashPipeline) startBlock() {
 		return
 	}
 	p.server.loops.Go(func() {
-		for part := range slices.Chunk(block.Bytes, bytesPerSliceCheck) {
+		for part := range slices.Chunk(block.Bytes, bytesPerYield) {
 			p.hash.Write(part)
-			sched.CheckTimeSlice()
+			sched.YieldToRequests()
 		}
 		p.server.hashingCount.Add(-1)
 		p.done.Notify()

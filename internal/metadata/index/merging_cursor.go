@@ -7,8 +7,8 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-// entriesPerSliceCheck entries take a flush, a merge or a scan about 100 µs.
-const entriesPerSliceCheck = 128
+// entriesPerYield entries take a flush, a merge or a scan about 100 µs.
+const entriesPerYield = 128
 
 // cursor reads entries in ascending key order, one for each key. Both methods
 // return nil at the end, after which only seekEntry may be called. An entry is
@@ -90,8 +90,8 @@ func (m *mergingCursor) seekEntry(key []byte) (*entry, error) {
 
 // readEntry is as in cursor.
 func (m *mergingCursor) readEntry() (*entry, error) {
-	if m.readCount++; m.readCount%entriesPerSliceCheck == 0 {
-		sched.CheckTimeSlice()
+	if m.readCount++; m.readCount%entriesPerYield == 0 {
+		sched.YieldToRequests()
 	}
 	m.previousKey = append(m.previousKey[:0], m.heap[0].current.key...)
 	for {

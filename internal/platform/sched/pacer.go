@@ -11,9 +11,9 @@ const (
 	maxTotalInterval = 90 * time.Millisecond
 	// maxBatchInterval limits the time from the start of one batch to that of the next.
 	maxBatchInterval = 8 * time.Millisecond
-	// queueingFactor is the interval between batches, as a multiple of their queueing delay. Each concurrent request adds 1,
-	// since many clients lose less by a pause than few.
-	queueingFactor = 12
+	// The interval between batches is their queueing delay multiplied by the number of concurrent requests, since
+	// many clients lose less by a pause than few, and at least by minQueueingFactor.
+	minQueueingFactor = 12
 	// timerResolution is the unit to which an event loop rounds a timeout up.
 	timerResolution = time.Millisecond
 	// A mean covers about meanSampleCount batches. The lowest latency follows a lasting rise within about baseSampleCount.
@@ -60,6 +60,6 @@ func (p *BatchPacer) GetDelay(now time.Duration) time.Duration {
 		return 0
 	}
 	fillTime := time.Duration(math.Sqrt(float64(maxTotalInterval) * float64(p.meanArrivalInterval)))
-	interval := min(time.Duration(queueingFactor+p.concurrentCount)*(p.meanLatency-2*p.baseLatency), fillTime, maxBatchInterval)
+	interval := min(time.Duration(max(minQueueingFactor, p.concurrentCount))*(p.meanLatency-2*p.baseLatency), fillTime, maxBatchInterval)
 	return max(0, (p.startTime + interval - now).Round(timerResolution))
 }
