@@ -9,6 +9,12 @@ import (
 // entriesPerSkip is the number of entries that a merge may rewrite for each tombstone that has paused a listing.
 const entriesPerSkip = 8
 
+const (
+	// minJitteredRunBytes is the size from which the simultaneous merges of all shards delay commits.
+	minJitteredRunBytes = 1 << 20
+	jitterStepCount     = 61
+)
+
 // selectMerge returns the bounds of the runs to merge next. They are equal if no merge is due.
 func selectMerge(runs []*run, cutoffs *Cutoffs, expireBefore clustermap.ClusterTime, skippedCount int64, options *Options) (first, end int) {
 	var entryCount, garbageCount, byteCount int64
@@ -26,14 +32,14 @@ func selectMerge(runs []*run, cutoffs *Cutoffs, expireBefore clustermap.ClusterT
 	if skippedCount*entriesPerSkip >= entryCount {
 		return 0, len(runs)
 	}
-	// The longest sequence that multiplies the size of each input by MergeRatio. An
+	// The longest sequence that multiplies the size of each input by about MergeRatio. An
 	// entry is thus rewritten at most once for each such factor of the index's size.
 	for start := range runs {
 		var totalBytes, largestBytes int64
 		for last := start; last < len(runs); last++ {
 			size := max(runs[last].ByteCount, options.MinRunBytes)
 			totalBytes, largestBytes = totalBytes+size, max(largestBytes, size)
-			if totalBytes >= largestBytes*int64(options.MergeRatio) && last+1-start > end-first {
+			if totalBytes >= getMinMergeBytes(largestBytes, options) && last+1-start > end-first {
 				first, end = start, last+1
 			}
 		}
@@ -42,6 +48,16 @@ func selectMerge(runs []*run, cutoffs *Cutoffs, expireBefore clustermap.ClusterT
 		return selectSmallestPair(runs)
 	}
 	return first, end
+}
+
+// getMinMergeBytes returns the least input of a merge whose largest run has largestBytes. For a large run, the ratio is up to
+// a third lower, by the low bits of its size. Shards fill at equal rates, so all would otherwise start their large merges at the same time.
+func getMinMergeBytes(largestBytes int64, options *Options) int64 {
+	minBytes := largestBytes * int64(options.MergeRatio)
+	if largestBytes < minJitteredRunBytes {
+		return minBytes
+	}
+	return minBytes - minBytes/3*(largestBytes%jitterStepCount)/jitterStepCount
 }
 
 func selectSmallestPair(runs []*run) (first, end int) {

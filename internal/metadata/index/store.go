@@ -48,7 +48,7 @@ type Options struct {
 	// MaxDirectoryBytes limits a segment's directory table, which describes the keys that start with DirectoryKeyPrefix.
 	MaxDirectoryBytes  int
 	DirectoryKeyPrefix []byte
-	// MergeRatio is the minimum ratio of a merge's total input size to its largest input.
+	// MergeRatio is the minimum ratio of a merge's total input size to its largest input. See getMinMergeBytes.
 	MergeRatio int
 	// MinRunBytes is the size that merge selection assumes for any smaller run.
 	MinRunBytes int64
