@@ -9,13 +9,16 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "GatewayName"
-	o = append(o, 0x82, 0xab, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x83, 0xab, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.GatewayName)
 	// string "CoreCount"
 	o = append(o, 0xa9, 0x43, 0x6f, 0x72, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.CoreCount)
+	// string "IsLending"
+	o = append(o, 0xa9, 0x49, 0x73, 0x4c, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.IsLending)
 	return
 }
 
@@ -49,6 +52,12 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CoreCount")
 				return
 			}
+		case "IsLending":
+			z.IsLending, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsLending")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -63,6 +72,6 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Claim) Msgsize() (s int) {
-	s = 1 + 12 + msgp.StringPrefixSize + len(z.GatewayName) + 10 + msgp.IntSize
+	s = 1 + 12 + msgp.StringPrefixSize + len(z.GatewayName) + 10 + msgp.IntSize + 10 + msgp.BoolSize
 	return
 }

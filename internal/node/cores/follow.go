@@ -60,7 +60,7 @@ func (f *follower) setCores(cores []int) error {
 // runServer has no timer while every gateway has its default.
 func (f *follower) runServer(ctx context.Context) error {
 	for {
-		cores, mayExpire := f.claims.listServerCores(time.Now())
+		cores, mayExpire := f.claims.listCores(time.Now(), f.isOwner)
 		if err := f.setCores(cores); err != nil {
 			return err
 		}
@@ -84,16 +84,17 @@ func (f *follower) runGateway(ctx context.Context, ordinal int, endpoint rpc.End
 	loops.SetClientLoopCount(state.ownCount)
 	meter := newUsageMeter(loops)
 	serverCores, _ := f.claims.listServerCores(time.Now())
-	for claimTime := time.Now(); ctx.Err() == nil; {
+	defaultClaim := Claim{GatewayName: f.nodeName, CoreCount: partition.defaultCount}
+	for sent, claimTime := defaultClaim, time.Now(); ctx.Err() == nil; {
 		time.Sleep(sampleInterval)
-		previousCount := state.ownCount
 		sample := meter.measureUsage(serverCores, state.ownCount)
 		serverCores, _ = f.claims.listServerCores(time.Now()) // Another gateway may have taken a core during the sample.
 		sample.serverCount = float64(len(serverCores))
 		state.applyUsage(sample)
-		if state.ownCount != previousCount || state.ownCount != partition.defaultCount && time.Since(claimTime) >= claimInterval {
-			claimTime = time.Now()
-			f.sendClaim(endpoint, &Claim{GatewayName: f.nodeName, CoreCount: state.ownCount})
+		claim := Claim{GatewayName: f.nodeName, CoreCount: state.ownCount, IsLending: state.isLending()}
+		if claim != sent || claim != defaultClaim && time.Since(claimTime) >= claimInterval {
+			sent, claimTime = claim, time.Now()
+			f.sendClaim(endpoint, new(claim))
 		}
 		serverCores, _ = f.claims.listServerCores(time.Now())
 		cores, loopCount := partition.listGatewayCores(ordinal, state.ownCount), state.ownCount

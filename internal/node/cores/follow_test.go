@@ -31,12 +31,14 @@ func TestServerLeavesClaimedCoresUntilTheClaimExpires(t *testing.T) {
 		return nil
 	})
 	go func() { _ = server.runServer(t.Context()) }()
-	for _, invalid := range []Claim{{nodes[2].Name, 1}, {nodes[1].Name, 0}, {nodes[1].Name, 4}} {
+	for _, invalid := range []Claim{
+		{GatewayName: nodes[2].Name, CoreCount: 1}, {GatewayName: nodes[1].Name, CoreCount: 0}, {GatewayName: nodes[1].Name, CoreCount: 4},
+	} {
 		_, err = claimCores.Call(endpoint, peer, time.Minute, &invalid)
 		require.ErrorContains(t, err, "have 1 to 3")
 	}
 	for len(changes) == 0 { // As a gateway does, since a claim may expire before a starved server has seen it.
-		_, err = claimCores.Call(endpoint, peer, time.Minute, &Claim{nodes[1].Name, 3})
+		_, err = claimCores.Call(endpoint, peer, time.Minute, &Claim{GatewayName: nodes[1].Name, CoreCount: 3})
 		require.NoError(t, err)
 	}
 	require.Equal(t, []int{4, 6, 7}, <-changes)

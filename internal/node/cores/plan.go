@@ -32,6 +32,7 @@ type Plan struct {
 	Partition *Partition
 
 	nodeName   string
+	isOwner    bool
 	otherNodes []rpc.Peer
 }
 
@@ -86,7 +87,7 @@ func ComputePlan(neighbors []config.Node, self config.Node, cores []int) Plan {
 		plan.Cores, plan.ProcessorCount = partition.listGatewayCores(slices.Index(partition.gatewayNames, self.Name), partition.defaultCount), loopCount+1
 	}
 	if len(counts) > 1 {
-		plan.Partition, plan.nodeName = partition, self.Name
+		plan.Partition, plan.nodeName, plan.isOwner = partition, self.Name, self.Role == config.RoleMetadata
 	}
 	return plan
 }
