@@ -73,17 +73,17 @@ func (w *FileWriter) Finish() (storedBytes int64, last FileID, err error) {
 
 // storeAndUnlock stores the open file if it has minBytes. It returns the first error of any call, since that may have lost the spans of others.
 func (w *FileWriter) storeAndUnlock(minBytes int) error {
-	defer w.mutex.Unlock()
-	if w.err == nil && w.openBytes < minBytes {
-		return nil
-	}
-	id, chunks, size := w.open, w.chunks, w.openBytes
-	if w.chunks, w.openBytes = nil, 0; w.err != nil {
-		return w.err
+	id, chunks, size, err := w.open, w.chunks, w.openBytes, w.err
+	if err != nil || size >= minBytes {
+		w.chunks, w.openBytes = nil, 0
 	}
 	w.mutex.Unlock()
-	err := w.putChunks(id, chunks)
+	if err != nil || size < minBytes {
+		return err
+	}
+	err = w.putChunks(id, chunks)
 	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if w.err = cmp.Or(w.err, err); err == nil {
 		w.storedBytes, w.lastStored = w.storedBytes+int64(size), id
 	}

@@ -67,6 +67,8 @@ type archiveChecker struct {
 	versionTimes []versionTime
 	// allowsLostBodies is set once a test has lost every copy of a body.
 	allowsLostBodies bool
+	// isSuspended is set while a test has damaged the archive.
+	isSuspended bool
 }
 
 type versionTime struct {
@@ -83,6 +85,7 @@ func (a *archiveChecker) recordMapVersion() {
 func (a *archiveChecker) checkCall(operation storetest.Operation, name string) {
 	_, isKnown := a.points[name]
 	switch {
+	case a.isSuspended:
 	case operation == storetest.OperationPut && strings.HasPrefix(name, "points/") && !isKnown:
 		if err := a.checkPoint(name); err != nil {
 			a.Fail(fmt.Errorf("restore point %s: %w", name, err))

@@ -259,6 +259,25 @@ func TestDamagedRunIsReplacedByANewCopy(t *testing.T) {
 	})
 }
 
+func TestLostPacksAreShippedAgain(t *testing.T) {
+	runBackupTest(t, time.Hour, func(*role.Options) {}, func(f *backupFixture) {
+		f.putObjects(mainBucket, "", 40)
+		require.NoError(t, f.checkFinalPoint(f.settings))
+		f.requireCall(func(gateway *role.Gateway) error { return gateway.ControllerClient.StopBackup() })
+		packs, err := f.archive.files.List("packs/", "", 10)
+		require.NoError(t, err)
+		require.NoError(t, f.archive.files.Delete(packs[0].Name))
+		require.NoError(t, f.archive.files.Put(packs[1].Name, []byte("truncated")))
+		scanCount := f.countScans()
+		f.archive.checker.isSuspended = true // The start's first round may precede its audit.
+		f.startBackup()
+		f.waitForCondition("the repair", time.Minute, func() bool { return f.maps.latest.Backup.Progress.DamageTime != 0 })
+		f.archive.checker.isSuspended = false
+		require.NoError(t, f.checkFinalPoint(f.settings))
+		require.Equal(t, scanCount, f.countScans())
+	})
+}
+
 func TestManyOwnersShareOneCut(t *testing.T) {
 	scenario := newPlacementScenario(40, 1, 80)
 	scenario.HasBackup = true

@@ -54,6 +54,8 @@ type BackupProgress struct {
 	GapStart, GapEnd int64
 	// LossTime is that of the last round which found that a body was lost before it could be shipped (R2), or 0.
 	LossTime int64
+	// DamageTime is that of the last round which has replaced files that the archive had lost, or 0.
+	DamageTime int64
 	// Failure is why the rounds since the latest request fail, and PruneFailure why the last pruning did. Both are normally empty.
 	Failure, PruneFailure string
 }

@@ -127,9 +127,9 @@ func (z *Backup) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BackupProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 11
 	// string "HeadRound"
-	o = append(o, 0x8a, 0xa9, 0x48, 0x65, 0x61, 0x64, 0x52, 0x6f, 0x75, 0x6e, 0x64)
+	o = append(o, 0x8b, 0xa9, 0x48, 0x65, 0x61, 0x64, 0x52, 0x6f, 0x75, 0x6e, 0x64)
 	o = msgp.AppendUint64(o, uint64(z.HeadRound))
 	// string "HeadNonce"
 	o = append(o, 0xa9, 0x48, 0x65, 0x61, 0x64, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
@@ -152,6 +152,9 @@ func (z *BackupProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "LossTime"
 	o = append(o, 0xa8, 0x4c, 0x6f, 0x73, 0x73, 0x54, 0x69, 0x6d, 0x65)
 	o = msgp.AppendInt64(o, z.LossTime)
+	// string "DamageTime"
+	o = append(o, 0xaa, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x54, 0x69, 0x6d, 0x65)
+	o = msgp.AppendInt64(o, z.DamageTime)
 	// string "Failure"
 	o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
 	o = msgp.AppendString(o, z.Failure)
@@ -235,6 +238,12 @@ func (z *BackupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LossTime")
 				return
 			}
+		case "DamageTime":
+			z.DamageTime, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DamageTime")
+				return
+			}
 		case "Failure":
 			z.Failure, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -261,7 +270,7 @@ func (z *BackupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BackupProgress) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 18 + msgp.IntSize + 11 + msgp.Uint64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.Int64Size + 9 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 13 + msgp.StringPrefixSize + len(z.PruneFailure)
+	s = 1 + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 18 + msgp.IntSize + 11 + msgp.Uint64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.Int64Size + 9 + msgp.Int64Size + 11 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 13 + msgp.StringPrefixSize + len(z.PruneFailure)
 	return
 }
 

@@ -16,11 +16,8 @@ import (
 )
 
 const (
-	checkInterval = 100 * time.Millisecond
-	// The archive is pruned pruneCount times within Keep, and at least once in maxPruneInterval.
-	pruneCount       = 8
-	maxPruneInterval = time.Hour
-	maxFailureBytes  = 1000
+	checkInterval   = 100 * time.Millisecond
+	maxFailureBytes = 1000
 	// reportDelay is the time for which owners must fail before the map has the cause. A takeover makes them fail for less (P5).
 	reportDelay = 15 * time.Second
 )
@@ -42,6 +39,8 @@ type coordinator struct {
 	relayed rpc.Endpoint
 	// pruneErr is the result of the last pruning.
 	pruneErr atomic.Pointer[error]
+	// missingFiles is set from an audit that has found some until a round has replaced them in every shard.
+	missingFiles atomic.Pointer[[]archive.FileID]
 
 	// The remaining fields belong to runRounds. A zero time has passed.
 	holdTimeout              time.Duration
@@ -86,7 +85,7 @@ func (c *coordinator) runRounds() {
 	c.nextPointAt, c.nextRoundAt, c.retryAt, c.failureCount = 0, 0, 0, 0
 	for current := c.Watcher.GetMap(); c.isCoordinator(current); current = c.Watcher.GetMap() {
 		backup, now := current.Backup, runtime.Now()
-		isDue := now >= c.retryAt && (isUrgent(backup) || now >= c.nextRoundAt || c.failureCount > 0)
+		isDue := now >= c.retryAt && (isUrgent(backup) || now >= c.nextRoundAt || c.failureCount > 0 || c.missingFiles.Load() != nil)
 		if !isDue && backup.RequestedAt == c.attemptedRequest {
 			runtime.Sleep(checkInterval)
 			continue
@@ -178,15 +177,16 @@ func (c *coordinator) runRound() error {
 	if err != nil {
 		return transientError{err}
 	}
-	head := newHead(current.Version, &backup.Settings, base, cut)
-	result := c.shipHead(target, backup, cut, head)
+	head, missingFiles := newHead(current.Version, &backup.Settings, base, cut), c.missingFiles.Load()
+	result := c.shipHead(target, backup, cut, head, *cmp.Or(missingFiles, new([]archive.FileID)))
 	if result.err != nil && result.pendingCount == len(head.Shards) {
 		return result.err
 	}
 	// Between the points of a long interval, a round only keeps the journals short.
-	head.IsConsistent = result.pendingCount == 0 && (startTime >= c.nextPointAt || isUrgent(backup))
+	head.IsConsistent = result.pendingCount == 0 && (startTime >= c.nextPointAt || isUrgent(backup) || result.hasMissingFile)
 	head.FollowsGap = backup.Progress.PointTime != 0 && head.Time-backup.Progress.PointTime > backup.Settings.GetMaxAge().Milliseconds()
 	if backup, err = c.commitHead(target, backup, head, result); err == nil && head.IsConsistent {
+		c.missingFiles.CompareAndSwap(missingFiles, nil)
 		if err = c.publishPoint(target, backup, head); err == nil {
 			c.nextPointAt = startTime + backup.Settings.Interval
 		}
@@ -206,6 +206,9 @@ func (c *coordinator) commitHead(target store.Store, backup *clustermap.Backup, 
 	if progress.PruneFailure = describeFailure(*cmp.Or(c.pruneErr.Load(), new(error))); result.hasLostBody {
 		progress.LossTime = head.Time
 	}
+	if result.hasMissingFile {
+		progress.DamageTime = head.Time
+	}
 	if result.err == nil {
 		progress.Failure = ""
 	}
@@ -224,31 +227,4 @@ func (c *coordinator) publishPoint(target store.Store, backup *clustermap.Backup
 	}
 	_, err := c.commitProgress(backup, progress)
 	return err
-}
-
-// runPruning continues while rounds fail, since it may free the space that they need.
-func (c *coordinator) runPruning() {
-	runtime := c.Endpoint.Runtime
-	c.pruneErr.Store(nil)
-	for prunedAt, isFirst := runtime.Now(), true; ; runtime.Sleep(checkInterval) {
-		current := c.Watcher.GetMap()
-		if !c.isCoordinator(current) {
-			return
-		}
-		settings := &current.Backup.Settings
-		if !isFirst && runtime.Now()-prunedAt < min(settings.Keep/pruneCount, maxPruneInterval) {
-			continue
-		}
-		target, err := c.openArchive(settings)
-		if err != nil { // The rounds report it.
-			runtime.Sleep(pollDuration)
-			continue
-		}
-		if _, err = archive.Prune(target, current.ClusterTime.Add(-settings.Keep)); err != nil {
-			err = fmt.Errorf("prune the archive: %w", err)
-			c.Logger.Warn("pruning the archive failed", "error", err)
-		}
-		c.pruneErr.Store(&err)
-		prunedAt, isFirst = runtime.Now(), false
-	}
 }

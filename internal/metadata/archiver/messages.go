@@ -58,6 +58,8 @@ type shipRequest struct {
 	Buckets                []clustermap.BucketID
 	ClusterTime            clustermap.ClusterTime
 	CutID                  uint64
+	// MissingFiles lists files of the base that the archive has lost. No shipped shard refers to them.
+	MissingFiles []archive.FileID
 	// PaceDuration is the time over which the owner spreads its work. A later call may lower it.
 	PaceDuration time.Duration
 }

@@ -674,9 +674,9 @@ func (z *shipReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *shipRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "MapVersion"
-	o = append(o, 0x86, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x87, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.MapVersion))
 	// string "ScanBefore"
 	o = append(o, 0xaa, 0x53, 0x63, 0x61, 0x6e, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
@@ -693,6 +693,16 @@ func (z *shipRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "CutID"
 	o = append(o, 0xa5, 0x43, 0x75, 0x74, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.CutID)
+	// string "MissingFiles"
+	o = append(o, 0xac, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67, 0x46, 0x69, 0x6c, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MissingFiles)))
+	for za0002 := range z.MissingFiles {
+		o, err = z.MissingFiles[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "MissingFiles", za0002)
+			return
+		}
+	}
 	// string "PaceDuration"
 	o = append(o, 0xac, 0x50, 0x61, 0x63, 0x65, 0x44, 0x75, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendDuration(o, z.PaceDuration)
@@ -780,6 +790,29 @@ func (z *shipRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CutID")
 				return
 			}
+		case "MissingFiles":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MissingFiles")
+				return
+			}
+			if zb0007 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.MissingFiles) >= int(zb0007) {
+				z.MissingFiles = (z.MissingFiles)[:zb0007]
+			} else {
+				z.MissingFiles = make([]archive.FileID, zb0007)
+			}
+			for za0002 := range z.MissingFiles {
+				bts, err = z.MissingFiles[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MissingFiles", za0002)
+					return
+				}
+			}
 		case "PaceDuration":
 			z.PaceDuration, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
@@ -800,7 +833,11 @@ func (z *shipRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *shipRequest) Msgsize() (s int) {
-	s = 1 + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Buckets) * (msgp.Uint32Size)) + 12 + msgp.Int64Size + 6 + msgp.Uint64Size + 13 + msgp.DurationSize
+	s = 1 + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Buckets) * (msgp.Uint32Size)) + 12 + msgp.Int64Size + 6 + msgp.Uint64Size + 13 + msgp.ArrayHeaderSize
+	for za0002 := range z.MissingFiles {
+		s += z.MissingFiles[za0002].Msgsize()
+	}
+	s += 13 + msgp.DurationSize
 	return
 }
 

@@ -49,17 +49,18 @@ func stripMap(current *clustermap.Map) clustermap.Map {
 
 // roundResult is what the owners have added to a head.
 type roundResult struct {
-	pendingCount int
-	hasLostBody  bool
+	pendingCount                int
+	hasLostBody, hasMissingFile bool
 	// err is the cause of one of the pending shards. It is nil if they only need another round.
 	err error
 }
 
 // shipHead has the owners ship cut, and updates head with the shards that they have stored.
-func (c *coordinator) shipHead(target store.Store, backup *clustermap.Backup, cut *takenCut, head *archive.Point) roundResult {
+func (c *coordinator) shipHead(target store.Store, backup *clustermap.Backup, cut *takenCut, head *archive.Point, missingFiles []archive.FileID) roundResult {
 	request := shipRequest{CutID: cut.id, MapVersion: head.Map.Version, ScanBefore: head.ScanBefore, Buckets: head.Buckets, ClusterTime: head.Map.ClusterTime}
+	request.MissingFiles = missingFiles
 	replies := make([]*shipReply, len(cut.owners))
-	result := roundResult{pendingCount: len(head.Shards)}
+	result := roundResult{pendingCount: len(head.Shards), hasMissingFile: len(missingFiles) > 0}
 	result.err = c.callOwners(cut.owners, func(position int, owner *clustermap.Member) error {
 		reply, err := c.waitForShipment(owner, backup, request)
 		if err == nil {

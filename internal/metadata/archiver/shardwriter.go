@@ -29,6 +29,11 @@ type shardWriter struct {
 // writeShard brings base up to date with shard. Without changes, it scans the shard, and takes only bodies from base.
 func (s *shipment) writeShard(shard *metadata.CutShard, base archive.Shard, changes *index.EntryCursor) (*shippedShard, error) {
 	mergedCount := countMergedRuns(shard.ID, &base, s.request.ClusterTime, s.round.keep)
+	if needsRepair, err := s.needsMissingPack(base.Runs); err != nil {
+		return nil, err
+	} else if needsRepair {
+		mergedCount = len(base.Runs)
+	}
 	w := &shardWriter{shipment: s, shard: shard, changes: changes, keepsPrevious: changes != nil && mergedCount > 0}
 	if changes == nil {
 		s.scanCount.Add(1)
@@ -142,7 +147,8 @@ func (w *shardWriter) addBodyEntry(entry archive.Entry, archived *archive.Entry)
 			return err
 		}
 		// No address is ever written twice, so the same pieces have the same bytes.
-		if slices.Equal(w.previousFootprint.Pieces, w.footprint.Pieces) {
+		isMissing := slices.ContainsFunc(archived.Body, func(span archive.Span) bool { return w.missingFiles[span.File] })
+		if !isMissing && slices.Equal(w.previousFootprint.Pieces, w.footprint.Pieces) {
 			entry.Body, entry.IsLost = archived.Body, archived.IsLost
 		}
 	}

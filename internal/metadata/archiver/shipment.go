@@ -30,6 +30,7 @@ type shipment struct {
 	request       *shipRequest
 	startTime     time.Duration
 	packs, blocks *archive.FileWriter
+	missingFiles  map[archive.FileID]bool
 
 	bodyBytes, failureCount atomic.Int64
 	hasLostBody             atomic.Bool
@@ -46,8 +47,12 @@ type shardTask struct {
 
 func newShipment(owner *participant, round *ownerRound, request *shipRequest) *shipment {
 	runtime, fileBytes := owner.Endpoint.Runtime, owner.options.FileBytes
+	missingFiles := map[archive.FileID]bool{}
+	for _, id := range request.MissingFiles {
+		missingFiles[id] = true
+	}
 	return &shipment{
-		participant: owner, round: round, request: request, startTime: runtime.Now(),
+		participant: owner, round: round, request: request, startTime: runtime.Now(), missingFiles: missingFiles,
 		packs:  archive.NewFileWriter(round.target, archive.FilePack, round.round, fileBytes, runtime.Random),
 		blocks: archive.NewFileWriter(round.target, archive.FileRuns, round.round, fileBytes, runtime.Random),
 	}
@@ -118,6 +123,23 @@ func (s *shipment) shipShard(task *shardTask) (err error) {
 	}
 	task.changes = nil
 	return err
+}
+
+// needsMissingPack reports whether runs have a body in a missing file. It returns archive.ErrDamaged if they have a block in one.
+func (s *shipment) needsMissingPack(runs []archive.Run) (isNeeded bool, err error) {
+	for position := 0; position < len(runs) && len(s.missingFiles) > 0; position++ {
+		uses, err := archive.ListRunFiles(s.round.target, &runs[position])
+		if err != nil {
+			return false, err
+		}
+		for _, use := range uses {
+			if s.missingFiles[use.File] && use.File.Kind != archive.FilePack {
+				return false, fmt.Errorf("%s: %w", use.File.GetName(), archive.ErrDamaged)
+			}
+			isNeeded = isNeeded || s.missingFiles[use.File]
+		}
+	}
+	return isNeeded, nil
 }
 
 func (s *shipment) includesBucket(id clustermap.BucketID) bool {

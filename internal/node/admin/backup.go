@@ -11,7 +11,7 @@ import (
 // PointTimeLayout is the format of the time of a restore point.
 const PointTimeLayout = "2006-01-02T15:04:05.000Z07:00"
 
-// eventWarningDuration is the time after a gap or a loss for which the status warns of it.
+// eventWarningDuration is the time after a gap, a loss or damage for which the status warns of it.
 const eventWarningDuration = 24 * time.Hour
 
 // BackupStatus is the state of the online backup. It has no credential.
@@ -36,7 +36,9 @@ type BackupStatus struct {
 	GapEnd   time.Time `json:"gap_end,omitzero"`
 	// LossTime is when the backup last found a body that the cluster had lost, or zero.
 	LossTime time.Time `json:"loss_time,omitzero"`
-	Failure  string    `json:"failure,omitempty"`
+	// DamageTime is when it last replaced files that the archive had lost, or zero.
+	DamageTime time.Time `json:"damage_time,omitzero"`
+	Failure    string    `json:"failure,omitempty"`
 }
 
 // DescribeBackup returns nil if current, which may be nil, has never had a backup.
@@ -57,7 +59,7 @@ func DescribeBackup(current *clustermap.Map, clusterID string, now time.Time) *B
 		LastPoint: convertTime(progress.PointTime), AgeSeconds: max(0, now.Sub(time.UnixMilli(cmp.Or(progress.PointTime, backup.StartedAt))).Seconds()),
 		MaxAgeSeconds: settings.GetMaxAge().Seconds(), PendingShardCount: progress.PendingShardCount,
 		GapStart: convertTime(progress.GapStart), GapEnd: convertTime(progress.GapEnd),
-		LossTime: convertTime(progress.LossTime), Failure: cmp.Or(progress.Failure, progress.PruneFailure),
+		LossTime: convertTime(progress.LossTime), DamageTime: convertTime(progress.DamageTime), Failure: cmp.Or(progress.Failure, progress.PruneFailure),
 	}
 	for index := range current.Buckets {
 		if bucket := &current.Buckets[index]; settings.IncludesBucket(bucket) {
@@ -118,6 +120,10 @@ func (b *BackupStatus) listWarnings(now time.Time) (warnings []string) {
 	if now.Sub(b.GapEnd) < eventWarningDuration {
 		warnings = append(warnings, fmt.Sprintf("the backup has a gap, with no restore point between %s and %s",
 			b.GapStart.Format(time.RFC3339), b.GapEnd.Format(time.RFC3339)))
+	}
+	if now.Sub(b.DamageTime) < eventWarningDuration {
+		warnings = append(warnings, fmt.Sprintf("the archive has lost files, so restore points before %s may be damaged; run 'tenure backup verify'",
+			b.DamageTime.Format(time.RFC3339)))
 	}
 	if now.Sub(b.LossTime) < eventWarningDuration {
 		warnings = append(warnings, "the backup lacks objects that were lost before it could copy them; 'tenure fsck' lists those that remain")
