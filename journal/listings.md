@@ -50,3 +50,9 @@ with 32 shards, seeks took 70% of an owner's profile. The limit is now 128 KiB, 
 A page of common prefixes still takes six to eight times as long as a page of keys, against a target of three. For each prefix, one goroutine of each owner advances the
 estimate of every run of every shard and rebuilds the heap, whereas a key advances one shard. That is from reading the code; the new limit was not profiled.
 Not tried: merging groups of shards in parallel, and caching the union of a shard's tables.
+
+## A queue of listings
+
+On 24 owners with 256 shards of about 12 runs each, 256 listings at once got 38 pages/s, where an earlier run had 410. The owners answered 142 rounds/s with 70,000 backend reads/s, and their median time for one was 1,009 ms.
+That is half of the timeout, from which an owner sends a partial page. The time in the queue counted, so a read that had waited for a second sought every run and returned one entry, which bounds the whole round.
+The queue then never drained. The partial page is now due after half of the time that remains when its read begins.

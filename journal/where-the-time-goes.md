@@ -57,7 +57,7 @@ into a cache that held 130 million. A cell with three figures has the 50%, the 9
 | Real build-cache sizes, with a mean of 47 KB | 56,000 writes/s at a p99 of 354 ms, 94,000 at 647 ms, and 119,000 at most, which is 5.6 GB/s |
 | 40,000 patches/s of one manifest, beside 50,000 writes/s | 21,800 patches/s, which queued for 5.4 s. The other keys had a p99 of 498 ms |
 | 2,000 clients that read and replace one key | 8 replaces/s succeeded, and 4,800 were refused |
-| 256 listings at once, after 154 million evictions | 32 pages/s at a median of 2.5 s, and hardly a key. It was stopped after 100 s |
+| 256 listings at once, after 154 million evictions | 32 to 38 pages/s at a median of 2.5 s, and some ranges failed. It was stopped after 100 s: see [listings.md](listings.md#a-queue-of-listings) |
 | A destroyed storage server, at the full rate | The disks were still full of condemned volumes, so this ended in a second collapse |
 
 No answer was wrong in any run. `tenure verify` found 128 violations in 687,617 attempts, all of P5. Afterwards 167,000 random objects and all 22,000 manifests were right byte for byte.

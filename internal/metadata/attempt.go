@@ -24,6 +24,12 @@ func startAttemptTimer(runtime sched.Runtime, timeout time.Duration) attemptTime
 	return attemptTimer{runtime: runtime, startedAt: runtime.Now(), timeout: timeout}
 }
 
+// omitElapsedTime returns a timer that starts now, and expires with t.
+func (t attemptTimer) omitElapsedTime() attemptTimer {
+	now := t.runtime.Now()
+	return attemptTimer{runtime: t.runtime, startedAt: now, timeout: t.timeout - (now - t.startedAt)}
+}
+
 // isReplyDue reports whether a partial page should be sent now. Half of the timeout is left for R5 and the reply.
 func (t attemptTimer) isReplyDue() bool { return t.runtime.Now()-t.startedAt >= t.timeout/2 }
 

@@ -16,7 +16,8 @@ func (c *inboundCall) executePageRead(timer attemptTimer) {
 		err = errAttemptTimedOut
 	}
 	if err == nil {
-		sequence, err = c.readSnapshots(timer)
+		// A page that was due before it began would pay for all of its seeks, and return one entry.
+		sequence, err = c.readSnapshots(timer.omitElapsedTime())
 	}
 	o.pageSlots.Release(1)
 	if err == nil {
