@@ -148,9 +148,10 @@ func (s *Planner) recordPoll(state *serverState, status *storagerpc.Status, err 
 	if state.isDown() != wasDown {
 		s.logger.Warn("a storage server's state changed", "name", state.Name, "down", state.isDown(), "error", err)
 	}
-	if state.isHealthy() != wasHealthy || err == nil && status.Stopping || err == nil && slices.ContainsFunc(status.Volumes, func(replica storagerpc.VolumeStatus) bool {
-		return refusesAppends(replica) && isOpenVolume(s.maps.GetMap(), replica.ID)
-	}) {
+	if state.isHealthy() != wasHealthy || err == nil && status.Stopping ||
+		err == nil && slices.ContainsFunc(status.Volumes, func(replica storagerpc.VolumeStatus) bool {
+			return refusesAppends(replica) && isOpenVolume(s.maps.GetMap(), replica.ID)
+		}) {
 		s.wakeRound.Notify()
 	}
 }

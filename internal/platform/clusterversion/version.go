@@ -69,8 +69,8 @@ func (e *MismatchError) IsLocalOlder() bool {
 func (e *MismatchError) Error() string {
 	switch {
 	case e.Peer.Max != 0 && e.Peer.Max < First:
-		return fmt.Sprintf("the peer runs a release with protocol version %d, which cannot run beside this one; stop every node, and start them all with this release",
-			e.Peer.Max)
+		return fmt.Sprintf("the peer runs a release with protocol version %d, which cannot run beside this one; "+
+			"stop every node, and start them all with this release", e.Peer.Max)
 	case e.Active != 0 && !e.Local.Contains(e.Active):
 		return describeUnsupported("this release", e.Local, e.Active)
 	case e.Active != 0:
