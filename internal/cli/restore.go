@@ -48,7 +48,8 @@ directory that all of them share, or that you copy between the steps.`,
   tenure restore inspect /mnt/backup/restore`,
 		Args: cobra.NoArgs,
 	}
-	getConfigPath, options := addConfigPathFlag(command), addRestoreFlags(command)
+	configFlags, options := newConfigFlags(command, false), addRestoreFlags(command)
+	getConfigPath := func() string { return cmp.Or(configFlags.getPath(), defaultDirectory) }
 	from := addSourceFlags(command, clusterTimeUsage)
 	for _, name := range []string{"absent", "unverified", "drill"} {
 		command.MarkFlagsMutuallyExclusive("from", name)
@@ -57,7 +58,7 @@ directory that all of them share, or that you copy between the steps.`,
 		if isFromArchive, err := from.isUsed(); err != nil {
 			return err
 		} else if isFromArchive {
-			settings, err := config.Load(getConfigPath())
+			settings, err := configFlags.getSource().Load()
 			if err != nil {
 				return explainConfigError(err)
 			}
