@@ -19,7 +19,7 @@ import (
 const (
 	// A shard's batch ends at shardBatchCount entries, or at shardBatchBytes of bodies.
 	shardBatchCount = 4096
-	shardBatchBytes = 4 << 20
+	shardBatchBytes = 8 << 20
 	// streamConcurrency limits the large bodies that one shard copies at a time.
 	streamConcurrency = 4
 )
@@ -29,87 +29,41 @@ var errRestoredElsewhere = errors.New("another command has restored the shard")
 // shardCopy stores the bodies of one shard anew, and builds its index with their pieces.
 type shardCopy struct {
 	*ClusterRestore
-	id clustermap.ShardID
-}
-
-// entryBatch is consecutive entries of a shard, and the spans of the body of each.
-type entryBatch struct {
-	entries                []metadata.ImportedEntry
-	bodies                 [][]archive.Span
-	bodyBytes, objectCount int64
+	id      clustermap.ShardID
+	builder *metadata.ShardBuilder
+	// batch holds the entries that await their pieces, and bodies has the spans of each.
+	batch                        []metadata.ImportedEntry
+	bodies                       [][]archive.Span
+	batchBytes, batchObjectCount int64
 }
 
 // copyShard returns the manifest of the shard's new index. current is a map in which the shard awaits its restore.
-// Reading entries, storing bodies and writing the index each wait for another disk, so each has a goroutine.
 func (r *ClusterRestore) copyShard(ctx context.Context, current *clustermap.Map, id clustermap.ShardID) (manifest string, err error) {
-	builder, err := metadata.NewShardBuilder(r.client.Endpoint.Runtime, retryingBackend{r.client.Backend, ctx}, current, id)
-	if err != nil {
+	c := &shardCopy{ClusterRestore: r, id: id}
+	if c.builder, err = metadata.NewShardBuilder(r.client.Endpoint.Runtime, retryingBackend{r.client.Backend, ctx}, current, id); err != nil {
 		return "", err
 	}
-	c, read, stored := &shardCopy{ClusterRestore: r, id: id}, make(chan *entryBatch), make(chan *entryBatch)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		defer close(read)
-		return c.readBatches(ctx, read)
-	})
-	group.Go(func() error {
-		defer close(stored)
-		for batch := range read {
-			if err := c.storeBodies(ctx, batch); err != nil {
-				return err
-			}
-			if err := sendBatch(ctx, stored, batch); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	group.Go(func() error {
-		for batch := range stored {
-			for index := range batch.entries {
-				if err := builder.AddEntry(&batch.entries[index]); err != nil {
-					return err
-				}
-			}
-			r.ObjectCount.Add(batch.objectCount)
-		}
-		return nil
-	})
-	if err := group.Wait(); err != nil {
-		return "", err
-	}
-	return builder.Finish()
-}
-
-func sendBatch(ctx context.Context, output chan<- *entryBatch, batch *entryBatch) error {
-	select {
-	case output <- batch:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (c *shardCopy) readBatches(ctx context.Context, output chan<- *entryBatch) error {
-	iterator, batch := archive.NewIterator(c.source.Store, c.Point.Shards[c.id].Runs), &entryBatch{}
+	iterator := archive.NewIterator(r.source.Store, r.Point.Shards[id].Runs)
 	for isValid := iterator.SeekGE(nil); isValid; isValid = iterator.Next() {
-		if err := c.addEntry(batch, iterator.GetEntry()); err != nil {
-			return err
+		if err := c.addEntry(iterator.GetEntry()); err != nil {
+			return "", err
 		}
-		if entryCount := len(batch.entries); entryCount >= shardBatchCount || batch.bodyBytes >= shardBatchBytes {
-			if err := sendBatch(ctx, output, batch); err != nil {
-				return err
+		if len(c.batch) >= shardBatchCount || c.batchBytes >= shardBatchBytes {
+			if err := c.storeBatch(ctx); err != nil {
+				return "", err
 			}
-			batch = &entryBatch{entries: make([]metadata.ImportedEntry, 0, entryCount), bodies: make([][]archive.Span, 0, entryCount)}
 		}
 	}
 	if err := iterator.Err(); err != nil {
-		return err
+		return "", err
 	}
-	return sendBatch(ctx, output, batch)
+	if err := c.storeBatch(ctx); err != nil {
+		return "", err
+	}
+	return c.builder.Finish()
 }
 
-func (c *shardCopy) addEntry(batch *entryBatch, entry *archive.Entry) error {
+func (c *shardCopy) addEntry(entry *archive.Entry) error {
 	if !c.Point.IncludesBucket(entry.Bucket) {
 		return nil
 	}
@@ -128,28 +82,38 @@ func (c *shardCopy) addEntry(batch *entryBatch, entry *archive.Entry) error {
 			if err := checkBodySize(entry, stored.Object.Size); err != nil {
 				return err
 			}
-			body, batch.bodyBytes, batch.objectCount = entry.Body, batch.bodyBytes+stored.Object.Size, batch.objectCount+1
+			body, c.batchBytes = entry.Body, c.batchBytes+stored.Object.Size
+			c.batchObjectCount++
 		}
 	}
-	batch.entries, batch.bodies = append(batch.entries, imported), append(batch.bodies, body)
+	c.batch, c.bodies = append(c.batch, imported), append(c.bodies, body)
 	return nil
 }
 
-// storeBodies sets the pieces of the batch's entries.
-func (c *shardCopy) storeBodies(ctx context.Context, batch *entryBatch) error {
+func (c *shardCopy) storeBatch(ctx context.Context) error {
 	if c.isRestored(c.id) {
 		return errRestoredElsewhere
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(streamConcurrency)
-	for index, body := range batch.bodies {
-		if entry := &batch.entries[index]; len(body) > 0 && entry.Stored.Object.Size > smallBodyBytes {
-			batch.bodies[index] = nil
-			group.Go(func() error { return c.storeLargeBody(ctx, entry, body) })
+	for index, body := range c.bodies {
+		if stored := c.batch[index].Stored; len(body) > 0 && stored.Object.Size > smallBodyBytes {
+			c.bodies[index] = nil
+			group.Go(func() error { return c.storeLargeBody(ctx, &c.batch[index], body) })
 		}
 	}
-	group.Go(func() error { return c.storeSmallBodies(ctx, batch) })
-	return group.Wait()
+	group.Go(func() error { return c.storeSmallBodies(ctx) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for index := range c.batch {
+		if err := c.builder.AddEntry(&c.batch[index]); err != nil {
+			return err
+		}
+	}
+	c.ObjectCount.Add(c.batchObjectCount)
+	c.batch, c.bodies, c.batchBytes, c.batchObjectCount = c.batch[:0], c.bodies[:0], 0, 0
+	return nil
 }
 
 func (c *shardCopy) selectClass(entry *metadata.ImportedEntry) clustermap.VolumeClass {
@@ -170,9 +134,9 @@ func (c *shardCopy) storeLargeBody(ctx context.Context, entry *metadata.Imported
 	})
 }
 
-// storeSmallBodies stores those of batch.bodies. A repetition stores only the ones that have failed.
-func (c *shardCopy) storeSmallBodies(ctx context.Context, batch *entryBatch) error {
-	contents, err := readBodies(c.source.Store, batch.bodies)
+// storeSmallBodies stores those of c.bodies. A repetition stores only the ones that have failed.
+func (c *shardCopy) storeSmallBodies(ctx context.Context) error {
+	contents, err := readBodies(c.source.Store, c.bodies)
 	if err != nil {
 		return err
 	}
@@ -184,7 +148,7 @@ func (c *shardCopy) storeSmallBodies(ctx context.Context, batch *entryBatch) err
 				pending.Add(1)
 				*write = smallWrite{content: content, pending: &pending}
 				write.Reset(content)
-				c.client.Data.StartWrite(write, int64(len(content)), c.selectClass(&batch.entries[index]), sched.Forever, write)
+				c.client.Data.StartWrite(write, int64(len(content)), c.selectClass(&c.batch[index]), sched.Forever, write)
 			}
 		}
 		pending.Wait()
@@ -193,7 +157,7 @@ func (c *shardCopy) storeSmallBodies(ctx context.Context, batch *entryBatch) err
 			if write := &writes[index]; write.err != nil {
 				return write.err
 			} else if write.piece[0].Length > 0 {
-				batch.entries[index].Stored.Object.Pieces, storedBytes = write.piece[:], storedBytes+write.piece[0].Length
+				c.batch[index].Stored.Object.Pieces, storedBytes = write.piece[:], storedBytes+write.piece[0].Length
 			}
 		}
 		c.BodyBytes.Add(storedBytes)
