@@ -19,7 +19,7 @@ import (
 const (
 	// A shard's batch ends at shardBatchCount entries, or at shardBatchBytes of bodies.
 	shardBatchCount = 4096
-	shardBatchBytes = 8 << 20
+	shardBatchBytes = 4 << 20
 	// streamConcurrency limits the large bodies that one shard copies at a time.
 	streamConcurrency = 4
 )
