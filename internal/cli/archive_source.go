@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -17,6 +18,8 @@ import (
 
 	"tenure/internal/archive"
 	"tenure/internal/archive/store"
+	"tenure/internal/node"
+	"tenure/internal/node/admin"
 	"tenure/internal/node/archiverestore"
 	"tenure/internal/node/config"
 )
@@ -44,6 +47,49 @@ func addNewClusterFlags(command *cobra.Command, atUsage string) *sourceFlags {
 	command.Flags().StringVar(&flags.secretPath, "secret-file", "",
 		"with --from: a file with the archived cluster's cluster.secret, or its configuration file, whose S3 key is then kept too")
 	return flags
+}
+
+// addOwnArchiveFlags is addSourceFlags, with the archive of the cluster's backup as the default of --from.
+func addOwnArchiveFlags(command *cobra.Command, atUsage string) *sourceFlags {
+	flags, loadConfig := addSourceFlags(command, atUsage), addConfigFlag(command)
+	flags.setDefaultLocation(func() (location store.Location, err error) {
+		settings, err := loadConfig()
+		if err != nil {
+			return location, err
+		}
+		client, closeClient, err := node.ConnectAdmin(command.Context(), settings)
+		if err != nil {
+			return location, err
+		}
+		defer closeClient()
+		return readOwnArchive(client)
+	})
+	return flags
+}
+
+// setDefaultLocation makes the command use getDefault unless it has a flag that names an archive.
+func (f *sourceFlags) setDefaultLocation(getDefault func() (store.Location, error)) {
+	getNamed := f.getLocation
+	f.getLocation = func() (store.Location, error) {
+		if slices.ContainsFunc([]string{"from", "endpoint", "region", "ca-file"}, f.command.Flags().Changed) {
+			return getNamed()
+		}
+		location, err := getDefault()
+		if err != nil {
+			err = fmt.Errorf("without --from, the cluster must name the archive: %w", err)
+		}
+		return location, err
+	}
+}
+
+func readOwnArchive(client *admin.Client) (store.Location, error) {
+	current, err := client.ReadMap()
+	if err != nil {
+		return store.Location{}, err
+	} else if current.Backup == nil {
+		return store.Location{}, errors.New("it has never had a backup")
+	}
+	return node.GetArchiveLocation(client.Settings, &current.Backup.Settings)
 }
 
 // isUsed reports whether --from is given. It returns an error for a flag that needs it.

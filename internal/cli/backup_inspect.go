@@ -43,16 +43,17 @@ type listedPoint struct {
 
 func newBackupListCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "list --from ARCHIVE",
+		Use:   "list",
 		Short: "List the restore points of an archive",
-		Long: fmt.Sprintf(`List the newest %d restore points of an archive, oldest first. This needs no cluster.
+		Long: fmt.Sprintf(`List the newest %d restore points of an archive, oldest first.
+The default is the archive of the cluster's backup. With --from, this needs no cluster.
 
 ADDED is what the archive has grown by for a point. A gap is a time of more than
 two intervals without a restore point.`, listedPointCount),
 		Example: `  tenure backup list --from /mnt/backup/tenure --at "yesterday 18:00"`,
 		Args:    requireArguments(0),
 	}
-	from, isJSON := addSourceFlags(command, "omit the points after this time"), addJSONFlag(command)
+	from, isJSON := addOwnArchiveFlags(command, "omit the points after this time"), addJSONFlag(command)
 	listsAll := command.Flags().Bool("all", false, "also list the older points")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		source, moment, err := from.openSource()
@@ -127,15 +128,16 @@ func formatByteCount(byteCount int64) string { return humanize.IBytes(uint64(max
 
 func newBackupVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "verify --from ARCHIVE",
+		Use:   "verify",
 		Short: "Read and check everything that the restore points of an archive need",
-		Long: `Read and check everything that the restore points of an archive need. This needs no cluster.
+		Long: `Read and check everything that the restore points of an archive need.
+The default is the archive of the cluster's backup. With --from, this needs no cluster.
 
 It names each file that is missing, truncated or damaged, and then fails.`,
 		Example: `  tenure backup verify --from /mnt/backup/tenure --at latest`,
 		Args:    requireArguments(0),
 	}
-	from := addSourceFlags(command, "check only the newest point up to this time")
+	from := addOwnArchiveFlags(command, "check only the newest point up to this time")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		source, moment, err := from.openSource()
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tenure/internal/archive"
+	"tenure/internal/archive/store"
 	"tenure/internal/gateway/s3"
 	"tenure/internal/node/archiverestore"
 	"tenure/internal/object"
@@ -34,15 +35,16 @@ type prefixRestoreCommand struct {
 
 func newBackupRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore --from ARCHIVE --at TIME BUCKET[/PREFIX] (--to-bucket NAME | --in-place)",
+		Use:   "restore --at TIME BUCKET[/PREFIX] (--to-bucket NAME | --in-place)",
 		Short: "Copy objects from a restore point into the running cluster",
 		Long: `Copy the objects under a prefix from a restore point into the running cluster.
+The default of --from is the archive of the cluster's backup.
 
 It creates the keys that are absent, lists those that differ, and deletes nothing.
 Each write is conditional, so it never replaces a version that it has not seen.
 The target's write rules and quota apply. A target that does not exist is created,
 without rules or limits. To resume, repeat the command with the same restore point.`,
-		Example: `  tenure backup restore --from /mnt/backup/tenure --at "20 minutes ago" packages/npm/ --in-place --dry-run
+		Example: `  tenure backup restore --at "20 minutes ago" packages/npm/ --in-place --dry-run
   tenure backup restore --from /mnt/backup/tenure --at "2030-01-31 14:05" packages --to-bucket packages-before`,
 		Args: requireArguments(1),
 	}
@@ -55,6 +57,7 @@ without rules or limits. To resume, repeat the command with the same restore poi
 	flags.IntVar(&r.options.Concurrency, "concurrency", archiverestore.DefaultConcurrency, "objects in flight")
 	flags.Lookup("yes").Usage = "overwrite without asking"
 	return bindAdminAction(command, func(c adminContext) error {
+		r.from.setDefaultLocation(func() (store.Location, error) { return readOwnArchive(c.Client) })
 		if err := r.selectObjects(c.arguments[0]); err != nil {
 			return err
 		}

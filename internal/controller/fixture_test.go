@@ -68,6 +68,8 @@ type cluster struct {
 	transferRates map[string]int64
 	// ignoresExit has the storage servers that keep running although they are superseded.
 	ignoresExit map[string]bool
+	// mayCreateMap is that of controller.Dependencies.
+	mayCreateMap func() bool
 	// written holds the keys whose writes were acknowledged. Each key's body is its name.
 	written []string
 }
@@ -149,6 +151,7 @@ func (c *cluster) startMetadata(name string) {
 	endpoint, store := process.GetEndpoint(), c.backend.Connect(process)
 	server := metadata.Start(c.t.Context(), metadata.Dependencies{Endpoint: endpoint, Backend: store, Watcher: watcher, Logger: logger}, metadata.GetDefaultOptions())
 	dependencies := controller.Dependencies{Endpoint: endpoint, Backend: store, Watcher: watcher, Node: node, Owner: server, Logger: logger, Exit: c.Fail}
+	dependencies.MayCreateMap = c.mayCreateMap
 	c.metadata[name] = metadataNode{Process: process, Controller: controller.Start(c.t.Context(), dependencies, c.options)}
 }
 

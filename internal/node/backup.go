@@ -13,16 +13,23 @@ import (
 	"tenure/internal/node/telemetry"
 )
 
+// GetArchiveLocation returns the location of a backup's archive, with its secret decrypted.
+func GetArchiveLocation(settings *config.Config, backup *clustermap.BackupSettings) (location store.Location, err error) {
+	location = store.Location{
+		URL: backup.URL, Endpoint: backup.Endpoint, Region: backup.Region, AccessKeyID: backup.AccessKeyID, CACertificates: backup.CACertificates,
+	}
+	if location.IsBucket() {
+		location.SecretAccessKey, err = accesskey.ResolveSecret([]byte(settings.Cluster.Secret), backup.AccessKeyID, backup.Secret)
+	}
+	return location, err
+}
+
 func newArchiveAccess(settings *config.Config) archiver.Access {
 	clusterSecret := []byte(settings.Cluster.Secret)
-	openStore := func(backup *clustermap.BackupSettings, creates bool) (_ store.Store, err error) {
-		location := store.Location{
-			URL: backup.URL, Endpoint: backup.Endpoint, Region: backup.Region, AccessKeyID: backup.AccessKeyID, CACertificates: backup.CACertificates,
-		}
-		if location.IsBucket() {
-			if location.SecretAccessKey, err = accesskey.ResolveSecret(clusterSecret, backup.AccessKeyID, backup.Secret); err != nil {
-				return nil, err
-			}
+	openStore := func(backup *clustermap.BackupSettings, creates bool) (store.Store, error) {
+		location, err := GetArchiveLocation(settings, backup)
+		if err != nil {
+			return nil, err
 		}
 		if creates {
 			return store.Create(location)

@@ -98,9 +98,10 @@ func TestClusterRestoreAfterTheLossOfASite(t *testing.T) {
 
 	directory := t.TempDir()
 	restored.requireFailure(original.Config.Cluster.ID, append([]string{"backup", "start", "--to"}, fromFlags[1:]...)...)
+	restored.requireFailure("it has never had a backup", "backup", "list")
 	restored.runCommand("backup", "start", "--to", directory)
 	require.Equal(t, point.Buckets, restored.createPoint("--from", directory).Buckets)
-	restored.runCommand("backup", "restore", "--from", directory, "--at", "latest", "registry/tree/", "--to-bucket", "copy")
+	restored.runCommand("backup", "restore", "--at", "latest", "registry/tree/", "--to-bucket", "copy")
 	require.Equal(t, restored.readContents("registry", "tree/"), restored.readContents("copy", ""))
 }
 

@@ -133,7 +133,7 @@ func (s *archivedSite) checkRulesAndResumption() {
 }
 
 func (s *archivedSite) checkDamage() {
-	require.Contains(s.t, s.runCommand("backup", "verify", "--from", s.directory), "Intact restore points")
+	require.Contains(s.t, s.runCommand("backup", "verify"), "Intact restore points")
 	arguments := s.buildArguments("registry/tree/", "--to-bucket", "partial")
 	for key, body := range map[string][]byte{"tree/small/9": buildBody("9", 32), "tree/large": buildBody("tree/large", 9<<20)[8<<20+100:]} {
 		undo := editFiles(s.t, s.directory, "packs", damageBody(body))
