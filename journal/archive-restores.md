@@ -18,6 +18,8 @@ Metadata servers must not create their own first map. A marker key in the backen
 
 **A wrong guess.** The copy began as soon as any volume was open. With two of three storage servers registered, an object of a bucket with three copies got two, which repair would have had to complete. The command now waits up to 20 s for every server's volumes.
 
+**Damage.** At first one bad sector in a pack stopped the restore of every point that shares it. `--accept-damage` points such an object into a volume that no map lists, so it is unreadable and never absent. A damaged block of entries has no such remedy: its keys would be absent, and a create could win twice.
+
 One command sends all bytes. Commands on several machines draw the shards in random order, and the map takes the first manifest of each. That repeats some work, and needs no lease.
 
 ## A prefix
@@ -49,7 +51,7 @@ The percentages count the two written copies against synced sequential writes, w
 
 | Change, alone | Before | After |
 |---|---|---|
-| A goroutine for each of a shard's three stages, with 1 million objects. Reverted: see `012e7477` | 2.1, 5.1, 6.1 s; 300 MiB | 3.4, 6.4, 7.2 s; 510 MiB |
+| A goroutine for each of a shard's three stages, with 1 million objects. Reverted: see `c0ea98c1` | 2.1, 5.1, 6.1 s; 300 MiB | 3.4, 6.4, 7.2 s; 510 MiB |
 | Batches of 4 MiB instead of 8, with objects of 8 KiB | 8.7, 11.0, 12.2 s; 1.0–1.3 GiB | 7.6, 8.0, 11.7 s; 0.7 GiB |
 
 Both restores of 300,000 objects were also stopped halfway, and repeated while storage, backend and metadata servers were killed. Every key was then listed, and the sampled bodies were right.

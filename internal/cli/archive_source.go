@@ -26,10 +26,11 @@ import (
 
 // sourceFlags are the flags with which a command selects an archive and one of its restore points.
 type sourceFlags struct {
-	command     *cobra.Command
-	getLocation func() (store.Location, error)
-	timeText    string
-	secretPath  string
+	command       *cobra.Command
+	getLocation   func() (store.Location, error)
+	timeText      string
+	secretPath    string
+	acceptsDamage bool
 }
 
 // addSourceFlags adds --from, and --at unless atUsage is empty.
@@ -95,7 +96,7 @@ func readOwnArchive(client *admin.Client) (store.Location, error) {
 // isUsed reports whether --from is given. It returns an error for a flag that needs it.
 func (f *sourceFlags) isUsed() (bool, error) {
 	flags := f.command.Flags()
-	for _, name := range []string{"at", "secret-file", "endpoint", "region", "ca-file"} {
+	for _, name := range []string{"at", "accept-damage", "secret-file", "endpoint", "region", "ca-file"} {
 		if flags.Changed(name) && !flags.Changed("from") {
 			return false, fmt.Errorf("--%s needs --from, the archive to restore", name)
 		}

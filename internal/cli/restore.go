@@ -51,6 +51,7 @@ directory that all of them share, or that you copy between the steps.`,
 	configFlags, options := newConfigFlags(command, false), addRestoreFlags(command)
 	getConfigPath := func() string { return cmp.Or(configFlags.getPath(), defaultDirectory) }
 	from := addSourceFlags(command, clusterTimeUsage)
+	from.addDamageFlag()
 	for _, name := range []string{"absent", "unverified", "drill"} {
 		command.MarkFlagsMutuallyExclusive("from", name)
 	}

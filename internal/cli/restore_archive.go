@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/node"
@@ -18,6 +19,11 @@ const (
 	restoreWaitTimeout = 2 * time.Minute
 )
 
+// addDamageFlag is for a command that calls restoreCluster.
+func (f *sourceFlags) addDamageFlag() {
+	f.command.Flags().BoolVar(&f.acceptsDamage, "accept-damage", false, "with --from: restore an object whose body is damaged as a lost one, whose reads fail")
+}
+
 // restoreCluster fills the cluster of settings, whose nodes run on empty directories or have begun the same restore, and waits until it is healthy.
 func restoreCluster(ctx context.Context, from *sourceFlags, settings *config.Config, output, progress io.Writer) error {
 	source, moment, err := from.openSource()
@@ -30,8 +36,10 @@ func restoreCluster(ctx context.Context, from *sourceFlags, settings *config.Con
 	}
 	defer closeClient()
 	restore := archiverestore.NewClusterRestore(client, source)
-	restore.ReportLost = func(bucket, key string) {
-		fmt.Fprintf(progress, "The archived cluster had lost the bytes of key %q in bucket %s. Its reads fail until it is overwritten or deleted.\n", key, bucket)
+	var lostCount atomic.Int64
+	restore.AcceptsDamage, restore.ReportLost = from.acceptsDamage, func(bucket, key string, cause error) {
+		lostCount.Add(1)
+		fmt.Fprintf(progress, "lost  %s %q: %v\n", bucket, key, cause)
 	}
 	if err := beginRestore(ctx, restore, moment, progress); err != nil {
 		return err
@@ -50,10 +58,15 @@ func restoreCluster(ctx context.Context, from *sourceFlags, settings *config.Con
 	if err := runWithProgress(progress, describeProgress, func() error { return restore.Run(ctx) }); err != nil {
 		if ctx.Err() != nil {
 			err = errors.New("interrupted")
+		} else if errors.Is(err, archiverestore.ErrDamagedBody) {
+			err = fmt.Errorf("%w. With --accept-damage, such objects are restored as lost", err)
 		}
 		return fmt.Errorf("%w. The cluster serves no key yet: repeat the command to continue, or empty the data directories to choose another restore point", err)
 	}
 	fmt.Fprintf(output, "%s in %.1f s.\n", describeProgress(), time.Since(startTime).Seconds())
+	if count := lostCount.Load(); count > 0 {
+		fmt.Fprintf(output, "Objects or parts without their bytes: %d. Their reads fail until they are overwritten or deleted; 'tenure fsck' lists them.\n", count)
+	}
 	if err := waitUntilHealthy(adminContext{Client: client, progress: progress}, restoreWaitTimeout); err != nil {
 		return fmt.Errorf("the cluster is restored, but not yet healthy: %w; see 'tenure status --wait 10m'", err)
 	}

@@ -47,6 +47,7 @@ interruption, repeat the command.`,
 	flags.StringVar(&options.Backend, "backend", "", `metadata backend: ordered or widecolumn (default "ordered")`)
 	hasTLS := flags.Bool("tls", false, "use mutual TLS between nodes, as a cluster on several machines does")
 	from := addNewClusterFlags(command, clusterTimeUsage)
+	from.addDamageFlag()
 	numbers := []struct {
 		name, usage                    string
 		value                          *int

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"testing"
@@ -53,7 +54,7 @@ func TestLostObjectIsNeverAbsentAndExpiredOneStaysAbsent(t *testing.T) {
 	s, directory := createSite(t, localcluster.Options{MetadataServers: 1, StorageServers: 2, IsRestore: true}), t.TempDir()
 	writeArchiveWithoutBodies(t, directory, s.Config.Cluster.Secret)
 	require.NoError(t, s.StartProcesses())
-	require.Contains(t, s.runCommand("restore", "--from", directory), `had lost the bytes of key "lost"`)
+	require.Contains(t, s.runCommand("restore", "--from", directory), `lost  registry "lost": the cluster had lost`)
 	for key, expectedStatus := range map[string]int{"lost": http.StatusOK, "expired": http.StatusNotFound} {
 		require.Equal(t, expectedStatus, s.sendRequest("registry", s3client.Request{Method: http.MethodHead, Key: key}).Status)
 	}
@@ -65,4 +66,35 @@ func TestLostObjectIsNeverAbsentAndExpiredOneStaysAbsent(t *testing.T) {
 	require.Contains(t, output, "Created 0, overwrote 0 (0 B); identical 0, different 0, failed 1")
 	s.deleteObject("registry", "lost")
 	s.runCommand("fsck")
+}
+
+func TestDamagedBodiesCostOnlyTheirObjects(t *testing.T) {
+	t.Parallel()
+	original, directory := startSite(t, "registry"), t.TempDir()
+	bodies := map[string][]byte{"damaged/small": buildBody("small", 100), "damaged/large": buildBody("large", 1<<20)}
+	for key, body := range bodies {
+		original.putObject("registry", key, body)
+	}
+	for index := range smallObjectCount {
+		original.putObject("registry", fmt.Sprint("intact/", index), buildBody(fmt.Sprint(index), 100))
+	}
+	expected := original.readObjects("registry", "intact/")
+	original.runCommand("backup", "start", "--to", directory)
+	original.runCommand("backup", "create")
+	original.KillAll()
+	for _, body := range bodies {
+		editFiles(t, directory, "packs", damageBody(body))
+	}
+	restored := createReplacement(original, localcluster.Options{MetadataServers: 1, StorageServers: 2})
+	undo := editFiles(t, directory, "runs", func([]byte) []byte { return nil })
+	require.NotContains(t, restored.requireFailure("/runs/", "restore", "--from", directory, "--accept-damage"), "--accept-damage")
+	undo()
+	restored.requireFailure("With --accept-damage", "restore", "--from", directory)
+	require.Contains(t, restored.runCommand("restore", "--from", directory, "--accept-damage"), "without their bytes: 2.")
+	require.Equal(t, expected, restored.readObjects("registry", "intact/"))
+	for key := range bodies {
+		create := s3client.Request{Method: http.MethodPut, Key: key, IfAbsent: true}
+		require.Equal(t, http.StatusPreconditionFailed, restored.sendRequest("registry", create).Status)
+		restored.requireFailure(key, "fsck")
+	}
 }

@@ -33,6 +33,9 @@ const (
 	restorePointFormat = "%016x/%d"
 )
 
+// ErrDamagedBody marks the damage that ClusterRestore.AcceptsDamage accepts.
+var ErrDamagedBody = errors.New("a body is damaged")
+
 var errOtherCluster = errors.New("a restore needs empty data directories, and replaces 'tenure create'")
 
 // ClusterRestore fills a new cluster from a restore point (R51). The cluster's map records the shards that are done,
@@ -40,8 +43,11 @@ var errOtherCluster = errors.New("a restore needs empty data directories, and re
 type ClusterRestore struct {
 	// Point is set by Begin.
 	Point *archive.Point
-	// ReportLost receives each object or part whose bytes the archived cluster had lost. Calls may overlap.
-	ReportLost func(bucket, key string)
+	// AcceptsDamage restores an object or a part whose body is damaged as a lost one, whose reads fail. Damaged entries
+	// still fail the restore: their keys are unknown, and would be absent or have an earlier version.
+	AcceptsDamage bool
+	// ReportLost receives each object or part that is restored without its bytes. Calls may overlap.
+	ReportLost func(bucket, key string, cause error)
 	// ObjectCount counts the objects and parts that this command has stored, and BodyBytes their size.
 	ObjectCount, BodyBytes atomic.Int64
 

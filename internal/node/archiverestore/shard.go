@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -76,8 +77,7 @@ func (c *shardCopy) addEntry(entry *archive.Entry) error {
 		switch stored.Object.Pieces = nil; {
 		case imported.IsCovered(&c.Point.Map):
 		case entry.IsLost:
-			stored.Object.Pieces = []object.Piece{{Volume: clustermap.LostVolumeID, Length: stored.Object.Size}}
-			c.ReportLost(c.Point.Map.FindBucket(stored.Bucket).Name, stored.Key)
+			c.markLost(&imported, errLostBeforeBackup)
 		default:
 			if err := checkBodySize(entry, stored.Object.Size); err != nil {
 				return err
@@ -90,6 +90,24 @@ func (c *shardCopy) addEntry(entry *archive.Entry) error {
 	return nil
 }
 
+func (c *shardCopy) markLost(entry *metadata.ImportedEntry, cause error) {
+	stored := entry.Stored
+	stored.Object.Pieces = []object.Piece{{Volume: clustermap.LostVolumeID, Length: stored.Object.Size}}
+	c.ReportLost(c.Point.Map.FindBucket(stored.Bucket).Name, stored.Key, cause)
+}
+
+// handleBodyError returns the error with which err, the result of copying the body of entry, ends the restore, or nil.
+func (c *shardCopy) handleBodyError(entry *metadata.ImportedEntry, err error) error {
+	switch {
+	case !archive.IsDamage(err) || c.source.isPruned(c.Point.GetID()):
+		return err
+	case !c.AcceptsDamage:
+		return fmt.Errorf("%w: key %q: %w", ErrDamagedBody, entry.Stored.Key, err)
+	}
+	c.markLost(entry, err)
+	return nil
+}
+
 func (c *shardCopy) storeBatch(ctx context.Context) error {
 	if c.isRestored(c.id) {
 		return errRestoredElsewhere
@@ -99,7 +117,7 @@ func (c *shardCopy) storeBatch(ctx context.Context) error {
 	for index, body := range c.bodies {
 		if stored := c.batch[index].Stored; len(body) > 0 && stored.Object.Size > smallBodyBytes {
 			c.bodies[index] = nil
-			group.Go(func() error { return c.storeLargeBody(ctx, &c.batch[index], body) })
+			group.Go(func() error { return c.handleBodyError(&c.batch[index], c.storeLargeBody(ctx, &c.batch[index], body)) })
 		}
 	}
 	group.Go(func() error { return c.storeSmallBodies(ctx) })
@@ -134,9 +152,26 @@ func (c *shardCopy) storeLargeBody(ctx context.Context, entry *metadata.Imported
 	})
 }
 
+// readSmallBodies returns the bytes of each of c.bodies, or nil for one that it has marked as lost.
+func (c *shardCopy) readSmallBodies() ([][]byte, error) {
+	contents, err := readBodies(c.source.Store, c.bodies)
+	if !archive.IsDamage(err) {
+		return contents, err
+	}
+	contents = make([][]byte, len(c.bodies))
+	for index := range c.bodies {
+		if alone, err := readBodies(c.source.Store, c.bodies[index:index+1]); err == nil {
+			contents[index] = alone[0]
+		} else if err := c.handleBodyError(&c.batch[index], err); err != nil {
+			return nil, err
+		}
+	}
+	return contents, nil
+}
+
 // storeSmallBodies stores those of c.bodies. A repetition stores only the ones that have failed.
 func (c *shardCopy) storeSmallBodies(ctx context.Context) error {
-	contents, err := readBodies(c.source.Store, c.bodies)
+	contents, err := c.readSmallBodies()
 	if err != nil {
 		return err
 	}
