@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 
 	remote "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 
@@ -115,21 +116,39 @@ func (c *Cache) WriteBlobs(blobs []Blob) error {
 	}
 	defer c.request.Memory.ReleaseMemory(byteCount)
 	for chunk := range slices.Chunk(selected, api.MaxBatchCount) {
-		bodies, puts, verified := make([]bufferedBody, len(chunk)), make([]api.Put, 0, len(chunk)), chunk[:0]
-		for index, blob := range chunk {
-			body := &bodies[index]
-			body.setData(blob.Data)
-			if blob.Err = body.checkDigest(blob.Digest, int64(len(blob.Data))); blob.Err == nil {
-				puts = append(puts, api.Put{PutInput: newPutInput(c.GetBlobName(blob.Digest.GetHash()), body, blob.Digest.GetSizeBytes())})
-				verified = append(verified, blob)
-			}
-		}
-		c.request.PutObjects(puts)
-		for index, blob := range verified {
-			blob.ETag, blob.Err = puts[index].Result.ETag, puts[index].Err
-		}
+		c.writeChunk(chunk)
 	}
 	return nil
+}
+
+// putStorage is the memory of one writeChunk, which would otherwise be a third of a small blob's garbage.
+type putStorage struct {
+	bodies []bufferedBody
+	puts   []api.Put
+}
+
+var putStoragePool = sync.Pool{New: func() any { return new(putStorage) }}
+
+// writeChunk overwrites the elements of chunk.
+func (c *Cache) writeChunk(chunk []*Blob) {
+	storage := putStoragePool.Get().(*putStorage)
+	bodies, puts, verified := slices.Grow(storage.bodies, len(chunk))[:len(chunk)], slices.Grow(storage.puts, len(chunk)), chunk[:0]
+	for index, blob := range chunk {
+		body := &bodies[index]
+		body.setData(blob.Data)
+		if blob.Err = body.checkDigest(blob.Digest, int64(len(blob.Data))); blob.Err == nil {
+			puts = append(puts, api.Put{PutInput: newPutInput(c.GetBlobName(blob.Digest.GetHash()), body, blob.Digest.GetSizeBytes())})
+			verified = append(verified, blob)
+		}
+	}
+	c.request.PutObjects(puts)
+	for index, blob := range verified {
+		blob.ETag, blob.Err = puts[index].Result.ETag, puts[index].Err
+	}
+	clear(bodies)
+	clear(puts)
+	storage.bodies, storage.puts = bodies[:0], puts[:0]
+	putStoragePool.Put(storage)
 }
 
 // WriteStream stores the bytes of source, if they have digest. It reads at most one byte beyond that size.

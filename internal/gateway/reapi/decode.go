@@ -7,6 +7,7 @@ import (
 
 	"tenure/internal/gateway/admission"
 	"tenure/internal/gateway/bazel"
+	"tenure/internal/platform/buffer"
 )
 
 // The numbers of the fields that hold uploaded bytes. proto.Unmarshal would copy those, so they are cut out before it runs.
@@ -18,6 +19,9 @@ const (
 
 // maxBatchCount limits the blobs of one batch. It admits 3 MiB of blobs of 24 bytes.
 const maxBatchCount = 1 << 17
+
+// restBytes holds the digests of 800 blobs.
+const restBytes = 64 << 10
 
 // cutFields appends encoded to rest, without its fields that have number and a length. It calls visit with the value of each of those.
 func cutFields(rest, encoded []byte, number protowire.Number, visit func(rest, value []byte) []byte) []byte {
@@ -62,7 +66,9 @@ func decodeWriteRequest(memory *admission.Reservation, encoded []byte) (*bytestr
 func decodeBatchUpdate(memory *admission.Reservation, encoded []byte) (*remote.BatchUpdateBlobsRequest, error) {
 	var contents [][]byte
 	var entry []byte
-	rest := cutFields(nil, encoded, batchRequestsField, func(rest, value []byte) []byte {
+	scratch := buffer.Allocate(min(len(encoded), restBytes))
+	defer scratch.Release()
+	rest := cutFields(scratch.Bytes[:0], encoded, batchRequestsField, func(rest, value []byte) []byte {
 		if len(contents) > maxBatchCount {
 			return rest
 		}

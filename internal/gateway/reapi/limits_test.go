@@ -96,7 +96,7 @@ func TestStalledUploadTimesOut(t *testing.T) {
 		stream, err := f.Write(f.Context)
 		require.NoError(t, err)
 		data := reapitest.GenerateBlob(size)
-		_ = stream.Send(&bytestream.WriteRequest{ResourceName: f.FormatWriteName("blobs", reapitest.ComputeDigest(data)), Data: data[:size/2]})
+		_ = stream.Send(&bytestream.WriteRequest{ResourceName: f.FormatWriteName("blobs", reapitest.ComputeDigest(data)), Data: data[:5000]})
 		requireCode(t, codes.DeadlineExceeded, "within the timeout", stream.RecvMsg(new(bytestream.WriteResponse)))
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/tap"
 
@@ -99,6 +100,7 @@ func NewServer(service *api.Service, counters *traffic.Counters, options Options
 		grpc.UnknownServiceHandler(s.serveCall), grpc.ForceServerCodecV2(encodedCodec{}), grpc.InTapHandle(makeCancelable),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes), grpc.NumStreamWorkers(workerCount),
 		grpc.MaxConcurrentStreams(maxStreamCount), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.ConnectionTimeout(options.HeaderTimeout),
+		experimental.BufferPool(new(framePool)),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: maxIdleTime, Time: time.Minute}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 	}

@@ -22,8 +22,10 @@ import (
 const (
 	// maxMessageBytes admits the largest batch with its framing.
 	maxMessageBytes = bazel.MaxMessageBytes + 4<<20
-	// partBytes is the most input that is read under one deadline, and the largest output whose transmission is not awaited.
-	partBytes = 64 << 10
+	// partBytes is the most input that is read under one deadline. The stream's window opens for all of it at once.
+	partBytes = 1 << 20
+	// smallMessageBytes is the largest output whose transmission is not awaited. A larger transfer gets extraTime.
+	smallMessageBytes = 64 << 10
 )
 
 // messageSource is the stream of grpc-go's transport. Unlike RecvMsg, it reveals a message's length before it buffers the message.
@@ -82,6 +84,11 @@ func (t *transfer) SetReadDeadline(deadline time.Time) error {
 // SetWriteDeadline implements http1.DeadlineSetter.
 func (t *transfer) SetWriteDeadline(deadline time.Time) error { return t.SetReadDeadline(deadline) }
 
+// extendTimeout gives the next read or write the time that byteCount take at the lowest rate, since the transport reports no progress within it.
+func (t *transfer) extendTimeout(byteCount int) {
+	t.extraTime = time.Duration(max(0, byteCount-smallMessageBytes)) * time.Second / http1.MinBytesPerSecond
+}
+
 // finishStep follows a read or write of byteCount that has returned err.
 func (t *transfer) finishStep(byteCount int, err error) error {
 	t.stall.Stop()
@@ -112,12 +119,13 @@ func (t *transfer) receiveBytes() ([]byte, error) {
 		return nil, bazel.NewInvalidError("a message has %d bytes and the compressed flag %d; the limit is %d bytes, uncompressed",
 			length, header[0], maxMessageBytes)
 	}
-	capacity := int64(buffer.GetCapacity(length))
+	capacity := int64(buffer.GetCapacity(length) + max(0, min(length, partBytes)-streamWindowBytes)) // The second term is for the frames of a part.
 	if err := t.memory.Grow(capacity); err != nil {
 		return nil, err
 	}
 	t.received, t.receivedBytes = buffer.Allocate(length), capacity
 	for rest := t.received.Bytes; len(rest) > 0; {
+		t.extendTimeout(min(len(rest), partBytes))
 		_ = t.timer.BeginRead()
 		part, err := t.source.Read(min(len(rest), partBytes))
 		if err = t.finishStep(part.Len(), err); errors.Is(err, io.EOF) {
@@ -168,7 +176,7 @@ func (m *sentMessage) Put(*[]byte) {
 func (t *transfer) sendMessage(message proto.Message) error {
 	size := proto.Size(message)
 	capacity := int64(buffer.GetCapacity(size))
-	if size > partBytes {
+	if size > smallMessageBytes {
 		if err := t.memory.Grow(capacity); err != nil {
 			return err
 		}
@@ -179,9 +187,10 @@ func (t *transfer) sendMessage(message proto.Message) error {
 	if err != nil {
 		return fmt.Errorf("encode a response: %w", err)
 	}
-	if size > partBytes {
-		output.sent, t.extraTime = make(chan struct{}), time.Duration(size)*time.Second/http1.MinBytesPerSecond
+	if size > smallMessageBytes {
+		output.sent = make(chan struct{})
 	}
+	t.extendTimeout(size)
 	_ = t.timer.BeginWrite()
 	if err = t.stream.SendMsg(mem.NewBuffer(&encoded, output)); err == nil && output.sent != nil {
 		select {
