@@ -177,4 +177,8 @@ func testWrongBlob(t *testing.T, f *fixture) {
 	f.runCommand("rule set old bazel-cache")
 	require.Equal(t, "missing", describePresence(client, digest))
 	requireCode(t, codes.FailedPrecondition, "tenure rule check", getError(client.WriteBlob(data)))
+	require.NoError(t, client.WriteResult(generateDigest(), &remote.ActionResult{ExitCode: 1}))
+	output, err := f.RunCommand("rule", "check", "old")
+	require.Error(t, err)
+	require.Equal(t, `"cas/`+digest.GetHash()+"\"\n", output)
 }

@@ -26,7 +26,8 @@ type BlobReport struct {
 	WrongKeys []string
 }
 
-// CheckBlobs finds the objects under prefix whose keys do not end with their SHA-256. It covers each version that exists throughout the call.
+// CheckBlobs finds the objects under prefix whose keys do not end with their SHA-256, and in Bazel's cache only blobs.
+// It covers each version that exists throughout the call.
 func (c *Client) CheckBlobs(bucketName, prefix string) (report BlobReport, err error) {
 	bucket, current, err := c.FindBucket(bucketName)
 	if err != nil {
@@ -34,7 +35,7 @@ func (c *Client) CheckBlobs(bucketName, prefix string) (report BlobReport, err e
 	}
 	var mutex sync.Mutex
 	err = sched.RunParallel(c.Endpoint.Runtime, len(current.Shards), shardConcurrency, func(shard int) error {
-		partial, err := c.checkShardBlobs(clustermap.ShardID(shard), bucket.ID, prefix)
+		partial, err := c.checkShardBlobs(clustermap.ShardID(shard), bucket, prefix)
 		mutex.Lock()
 		defer mutex.Unlock()
 		report = BlobReport{report.BlobCount + partial.BlobCount, report.ReadCount + partial.ReadCount, append(report.WrongKeys, partial.WrongKeys...)}
@@ -44,7 +45,7 @@ func (c *Client) CheckBlobs(bucketName, prefix string) (report BlobReport, err e
 	return report, err
 }
 
-func (c *Client) checkShardBlobs(shard clustermap.ShardID, bucket clustermap.BucketID, prefix string) (report BlobReport, err error) {
+func (c *Client) checkShardBlobs(shard clustermap.ShardID, bucket *clustermap.Bucket, prefix string) (report BlobReport, err error) {
 	for page := (&metadatarpc.Page{Truncated: true}); page.Truncated; {
 		reply, err := c.callOwner(shard, &metadatarpc.Request{Shards: []clustermap.ShardID{shard}, Scan: &metadatarpc.Scan{Cursor: page.Cursor, Limit: scanPageSize}})
 		if err != nil {
@@ -52,7 +53,8 @@ func (c *Client) checkShardBlobs(shard clustermap.ShardID, bucket clustermap.Buc
 		}
 		page = reply.Page
 		blobs := slices.DeleteFunc(page.Entries, func(entry metadatarpc.Entry) bool {
-			return entry.Bucket != bucket || entry.UploadID != "" || !strings.HasPrefix(entry.Key, prefix)
+			isOtherBazelKey := bucket.IsBazelCache(entry.Key) && !bucket.IsContentAddressed(entry.Key)
+			return entry.Bucket != bucket.ID || entry.UploadID != "" || !strings.HasPrefix(entry.Key, prefix) || isOtherBazelKey
 		})
 		report.BlobCount += int64(len(blobs))
 		blobs = slices.DeleteFunc(blobs, func(entry metadatarpc.Entry) bool { return entry.Object.ContentCheck == object.ContentMatches })
