@@ -43,8 +43,7 @@ type Pool struct {
 	logicalTime    atomic.Int64
 	// silentCount counts the open clients that have never had input.
 	silentCount atomic.Int64
-	// spreadCount counts the calls of GoOnAnyLoop.
-	spreadCount atomic.Uint32
+	inbox       taskInbox
 }
 
 // Start returns a Pool of loopCount loops. An idle loop has no thread.
