@@ -37,7 +37,7 @@ A further client is granted a prefix and loses it, and continues a request that 
 
 ## What the next front ends need
 
-[Job credentials](job-credentials.md) have been built since.
+[Job credentials](job-credentials.md) and [gRPC](bazel-cache.md) have been built since.
 
 - **Job credentials** are one more way to obtain a `Principal`. Its ID scopes request IDs, so it must be the job's stable identity, with a character that no access key ID has. Its grants come from the role and the claims.
   `clustermap.Authorization` is now an array that may grow, with the same bytes as before, so it can carry what an owner needs to evaluate the role again (R30).
