@@ -38,7 +38,7 @@ bazel-remote also works with Tenure as its S3 backend, under no rule, `create-on
 
 ## Where the time goes
 
-The [figures](../docs/bazel.md#speed) come from a machine whose other 20 cores were overloaded, and whose host took 4 to 9% of the time. These are µs of CPU time for each blob, in the fastest of the three runs:
+The [figures](../docs/bazel.md#speed) come from a machine whose other 20 cores were overloaded, and whose host took 4 to 9% of the time. These are µs of CPU time for each blob, in the cheapest of the three runs:
 
 | Workload | Gateway | Owners | Storage | Backend | Sum |
 |---|---|---|---|---|---|

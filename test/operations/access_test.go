@@ -30,7 +30,8 @@ func TestAccessKeysAndWriteRules(t *testing.T) {
 
 	overwrite := s3client.Request{Method: http.MethodPut, Key: "main/1", Body: []byte("replacement")}
 	requireCommandError(t, cluster, `bucket "other" does not exist`, "rule", "set", "other", "create-only")
-	requireCommandError(t, cluster, "use create-only, content-addressed, bazel-cache, conditional-only or patch-or-conditional", "rule", "set", "cache", "immutable")
+	requireCommandError(t, cluster, "use create-only, content-addressed, bazel-cache, conditional-only or patch-or-conditional",
+		"rule", "set", "cache", "immutable")
 	runCommand(t, cluster, "rule", "set", "cache/main/", "create-only")
 	require.Regexp(t, `cache +"main/" +create-only`, runCommand(t, cluster, "rule", "list"))
 	require.NotEqual(t, http.StatusOK, sendRequest(t, runner, overwrite).Status)
