@@ -30,3 +30,18 @@ The first figure, 13 MiB/s, was not reproduced: its sizes were not recorded, and
 **Limits.** A volume goes to one target, so a server with fewer volumes than the cluster has servers cannot use them all. Zones exclude targets: with three copies in three zones, only the failed server's zone takes them.
 
 **Rebalance** assumed that a volume has its capacity. One that a large piece had made four times as large moved back and forth every second. The planner now remembers the size that its first move has shown.
+
+## At the default rate
+
+The two misses above had different causes. The share was an artifact of the measurement: with three or four volumes for each target, the last round leaves targets idle. With 2.3 GiB on the failed server it is above 0.8 without any change.
+The p99 came from the size of a step. A chunk of 1 MiB is read, checked, sent, checked and synced as one unit, on the event loops that also serve small requests. Chunks now have 128 KiB, and eight are in flight in place of two.
+On a slow disk they queue, and adjacent ones share a write.
+
+`scripts/bench-faults repair` on an idle machine, with 12 servers on ten cores, tmpfs, 2,000 requests/s and a repair of about 3.7 s. The runs alternated, and the first with 1 MiB did not finish within its time limit.
+
+| Chunk | Share of 704 MiB/s | Median of the p99s of 0.5 s, before and during the repair | Ratio |
+|---|---|---|---|
+| 1 MiB | 0.90, 0.88 | 6.1 and 11.1 ms, 8.1 and 10.8 ms | 1.83, 1.32 |
+| 128 KiB | 0.91, 0.84, 0.87 | 7.2 and 11.3 ms, 7.1 and 8.4 ms, 7.6 and 7.6 ms | 1.56, 1.18, 1.00 |
+
+The ranges overlap, so the gain is likely and not certain. Real disks were not measured.

@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	transferConcurrency = 2
+	// A chunk of fetchRecordCount records occupies the event loops and disks of both servers, and clients' small requests wait behind it.
+	fetchRecordCount    = 32
+	transferConcurrency = 8
 	// deferralDuration exceeds the usual time to read and sync a chunk.
 	deferralDuration = 100 * time.Millisecond
 )
@@ -49,7 +51,7 @@ func (c *transferClient) findLackingRecords(v *volume, listed record.Set) record
 // fetchRecords copies the selected records from source, and
 // syncs them. It returns those that it got. It continues after errUnreadable, and stops at any other error.
 func (c *transferClient) fetchRecords(v *volume, source rpc.Peer, selected record.Set) (fetched record.Set, err error) {
-	chunks := selected.Split(chunkRecordCount)
+	chunks := selected.Split(fetchRecordCount)
 	var mutex sync.Mutex
 	var firstErr error
 	_ = sched.RunParallel(c.runtime, len(chunks), transferConcurrency, func(index int) error {
