@@ -174,3 +174,19 @@ an upload releases its permit at its next read, and waits for the storage server
 - **Refusals at 0.9 C** began 13 s into a run in the three that I examined, and with owners or the backend as the limit they continued. So the short probes overestimate C. Probes of 60 s were not run.
 - **The backend at 3 C** completes more than it answers within 1 s: admitted requests took 0.5–1.2 s. Its second and third runs had the pause of merges, and the first did not. In one run each of 2 C, the goodput was 0.93 C with the pause and 0.97 C without it, so real processes show no gain.
 - **The light key's 11%** came while the two server cores were 92% busy. Refused clients can then overtake older regular input; I could not reproduce the figure. `4c6131b` forbade that, and was reverted: on separate machines it cost a third of the goodput, and delayed refusals by seconds ([audit](audit.md#the-audit-after-takeovers-without-a-flush)).
+
+## The refusals' share follows their wait
+
+With a fixed 40% for refused clients, goodput cannot exceed 0.6 C, although at 3 C their answers are late anyway. Time is worth spending on them only while it makes them punctual.
+Below a wait of 0.75 s, holding a refusal breaks no promise and slows its sender. Above 2 s, more is offered than 40% can refuse. In both cases they now get 10%.
+
+One gateway at 40% of a core and 15,000 connections, with C = 7,500/s, in three alternating runs of 10 s. Two such clusters and a repair of 28 GiB on tmpfs shared the machine.
+
+| | Fixed 40% | By the wait |
+|---|---|---|
+| Goodput at 3 C, in C | 0.11, 0.14, 0.18 | 0.18, 0.22, 0.20 |
+| p99 during it, s | 7.5, 6.8, 7.1 | 12.3, 11.6, 11.9 |
+| p99 from 3 s after it, s | 2.1, 2.3, 2.7 | 0.35, 0.32, 0.40 |
+| A light key's answers within 1 s beside a flood | 54, 52, 60% | 74, 73, 67% |
+
+Both columns are far below earlier figures, and the p99 at 0.8 C was already about 1 s, so C probably did not hold beside the other loads. That was not traced: only the comparison counts.

@@ -16,17 +16,20 @@ const (
 	ClassBelowShare
 	// ClassBulk is for a request with long steps, such as a listing or a large body. These get one step in each turn, and the time that is left.
 	ClassBulk
-	// ClassRefused is for a client whose latest request was refused. These get refusedShare of the time, so their
+	// ClassRefused is for a client whose latest request was refused. These get a share of the time, so their
 	// backlog waits in the kernel's buffers, where it costs nothing and delays nobody else.
 	ClassRefused
-	// classNew is for a connection that opens while refused clients wait. Most are theirs, so the two classes alternate within refusedShare.
+	// classNew is for a connection that opens while refused clients wait. Most are theirs, so the two classes alternate within that share.
 	classNew
 	classCount
 )
 
 const (
-	// A refusal costs about a third of a request, so without refusedShare three times the capacity would leave no time for anything else.
-	refusedShare = 0.4
+	// A refusal costs about a third of a request, so without a limit three times the capacity would leave no time for anything else.
+	// Refused clients get dueRefusedShare only while that can still answer them in time, and otherwise refusedShare.
+	refusedShare, dueRefusedShare = 0.1, 0.4
+	// Their oldest input is due after refusedDueTime. Until then its wait only slows its sender. After refusedOverdueTime, they send more than can be refused.
+	refusedDueTime, refusedOverdueTime = 750 * time.Millisecond, 2 * time.Second
 	// maxRefusedCredit bounds the time that refused clients can save up.
 	maxRefusedCredit = 5 * maxClientInputTime
 )
@@ -71,7 +74,8 @@ func (l *Loop) runClientInput() {
 	if refused.first == nil && opened.first == nil || belowShare.first != nil {
 		return
 	}
-	l.refusedCredit, l.creditedAt = min(l.refusedCredit+time.Duration(refusedShare*float64(now-l.creditedAt)), maxRefusedCredit), now
+	share := selectRefusedShare(max(refused.getLongestWait(now), opened.getLongestWait(now)))
+	l.refusedCredit, l.creditedAt = min(l.refusedCredit+time.Duration(share*float64(now-l.creditedAt)), maxRefusedCredit), now
 	// The newest input is the only one that can still be answered in time.
 	for (opened.last != nil || refused.last != nil) && now < endTime-maxClientInputTime/2 {
 		now = l.runClient(cmp.Or(opened.last, refused.last), now)
@@ -81,6 +85,20 @@ func (l *Loop) runClientInput() {
 		now = l.runClient(cmp.Or(opened.first, refused.first), now)
 		l.refusedCredit -= now - start
 	}
+}
+
+func selectRefusedShare(longestWait time.Duration) float64 {
+	if longestWait >= refusedDueTime && longestWait < refusedOverdueTime {
+		return dueRefusedShare
+	}
+	return refusedShare
+}
+
+func (l *clientList) getLongestWait(now time.Duration) time.Duration {
+	if l.first == nil {
+		return 0
+	}
+	return now - l.first.listedTime
 }
 
 // runClient continues a client whose input is queued, and returns the time afterwards.

@@ -41,6 +41,16 @@ func TestBulkAndRefusedInputYieldToOtherClients(t *testing.T) {
 	require.Equal(t, []ClientClass{ClassRegular, ClassBulk, ClassRefused}, []ClientClass{<-served, <-served, <-served})
 }
 
+func TestRefusedClientsGetMoreTimeOnlyWhileThatAnswersThemInTime(t *testing.T) {
+	for longestWait, expectedShare := range map[time.Duration]float64{100 * time.Millisecond: 0.1, time.Second: 0.4, 3 * time.Second: 0.1} {
+		var clients clientList
+		for _, wait := range []time.Duration{longestWait, 0} {
+			new(Connection).moveToList(&clients, time.Minute-wait)
+		}
+		require.InDelta(t, expectedShare, selectRefusedShare(clients.getLongestWait(time.Minute)), 0, "longestWait=%s", longestWait)
+	}
+}
+
 func sendByte(t *testing.T, client net.Conn) {
 	_, err := client.Write([]byte{0})
 	require.NoError(t, err)
