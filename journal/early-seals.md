@@ -33,6 +33,23 @@ The seal and its map took 10 to 30 ms, and opening the shards 20 to 130 ms. The 
 for the pause, and 0.92, 0.91 and 0.83 s for the host. Those and the large index were measured while the machine's other cores were saturated.
 Loading filters at the suspicion has no separate measurement: an owner of this index has only a few MB of them. A unit test shows that the open then reads none again.
 
+With 10 million objects, `scripts/bench-faults pause-owner` ran six times on an idle machine, at 14,200 of a peak of 23,700 requests/s:
+
+| Seal starts | First shards serve | Last shards serve | Longest request |
+|---|---|---|---|
+| 0.63 to 0.75 s | 0.66 to 0.80 s | 0.67 to 0.83 s | 0.78, 0.84, 0.89, 0.91, 0.99 and 1.03 s |
+
+## After late answers
+
+One answer that is 125 ms late left the next 10 s to the lease. On shared virtual machines that is most of the time. Two remedies were considered:
+
+| Option | Verdict |
+|---|---|
+| Wait four times as long as the latest delay | Not built. It gains little before it reaches the lease, and seals a silence of 1.5 s after a stall of 0.3 s, which `TestOnlyASuddenSilenceOfOneMemberIsSealedEarly` forbids |
+| **Ask the kernel.** It accepts a connection for a starved process, and a lost host accepts none | Chosen. The observer dials first, for 31 ms, so a cluster that is merely slow sends the arbiters nothing |
+
+A *paused* process after late answers still looks exactly like a starved one, and waits for its lease: its seal started after 2.1 s in two runs.
+
 ## False seals
 
 There was none in 40 s at the peak (24,600 requests/s of 256 bytes), nor in 40 s at 60,000 offered. With a wait of 625 ms, there was none in seven minutes of a closed loop of 1,024 clients at a load average of 120 to 400.
