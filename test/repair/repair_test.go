@@ -37,8 +37,10 @@ func TestServerWhoseFileSystemFailsIsRepaired(t *testing.T) {
 	f := startFixture(t, 3, nil)
 	f.writeObjects(100)
 	directory := f.findPath("storage-1", "/volumes")
-	require.NoError(t, os.RemoveAll(directory))
+	// The server would write its missing files again during a slow removal in place.
+	require.NoError(t, os.Rename(directory, directory+".removed"))
 	require.NoError(t, os.WriteFile(directory, nil, 0o600))
+	require.NoError(t, os.RemoveAll(directory+".removed"))
 	f.WaitUntil("the status reports the disk", func() bool { return f.GetAdminClient().ReadStatus().FindProblem(admin.KindDiskFailed) != nil })
 	_, err := f.RunCommand("status", "--safe-to-stop", "storage-2")
 	require.Error(t, err)
