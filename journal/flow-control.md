@@ -190,3 +190,12 @@ One gateway at 40% of a core and 15,000 connections, with C = 7,500/s, in three 
 | A light key's answers within 1 s beside a flood | 54, 52, 60% | 74, 73, 67% |
 
 Both columns are far below earlier figures, and the p99 at 0.8 C was already about 1 s, so C probably did not hold beside the other loads. That was not traced: only the comparison counts.
+
+On a busy machine, both builds ran at the same time, each with two gateways at 20% of a core, 9,000 connections, and 9,000 operations/s scheduled for 20 s. The capacity was not probed.
+
+| | Fixed 40% | By the wait |
+|---|---|---|
+| Goodput, operations/s | 2,780, 2,990, 2,560 | 3,840, 3,930, 3,390 |
+| Answered or refused within 2 s | 74, 73, 64% | 79, 83, 78% |
+
+With storage or backend servers as the limit, the goodput at 3 C was 1.06 and 1.31 C, and 0.97 and 1.37 C, in two runs each on that machine, whose load lowers the probed C.
