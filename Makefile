@@ -147,6 +147,14 @@ $(BUILD_TOOLS)/turbo/installed: $(BUILD_TOOLS)/installed
 $(BUILD_TOOLS)/bazel-remote:
 	CGO_ENABLED=1 GOBIN=$(BUILD_TOOLS) go install github.com/buchgr/bazel-remote/v2@v2.6.4
 
+$(HELM_TOOLS)/installed:
+	micromamba create -y -q -p $(HELM_TOOLS) -c conda-forge kubernetes-helm=4.2.0
+	touch $@
+
+$(ARCHIVE_TOOLS)/installed:
+	micromamba create -y -q -p $(ARCHIVE_TOOLS) -c conda-forge minio-server=2025.01.20.14.49.07
+	touch $@
+
 $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 	mv .tools/golangci-lint $@
