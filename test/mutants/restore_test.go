@@ -1,14 +1,15 @@
 package mutants
 
 func init() {
+	const testPackage, plan = "internal/node/restore", "node/restore/plan.go"
 	registerMutants(
-		newMutant(51, "a shard serves before all are restored", "cluster/clustermap/balance.go", " || d.CountUnrestoredShards() > 0", "").
-			setTest("internal/cluster/clustermap", "TestNoShardIsAssignedUntilAllAreRestored"),
-		newMutant(51, "a late restore replaces a shard", "cluster/clustermap/restore.go", " && d.Shards[id].Source.Kind == SourceArchive", "").
-			setTest("internal/cluster/clustermap", "TestLateRestoreKeepsTheShard"),
-		newMutant(51, "a metadata server creates a map during a restore", "controller/controller.go", " && !c.dependencies.MayCreateMap()", " && false").
-			setTest("internal/controller", "TestRestoredClusterWaitsForItsMapAndForEveryShard"),
-		newMutant(52, "a restore writes without its condition", "node/archiverestore/object.go", "Conditions: conditions,", "SentConditions: conditions,").
-			setTest("test/restore", "TestPrefixRestoreKeepsConcurrentWrites"),
+		newMutant(32, "two restores give one cluster ID", plan, "rand.Text()[:randomSuffixLength]", `("AAAAAAAAAA" + rand.Text())[:randomSuffixLength]`).
+			setTest(testPackage, "TestClusterIDStaysValidAcrossRestores"),
+		newMutant(32, "a restore mixes two backups", "node/restore/backup.go", "if count > 1 {", "if false {").
+			setTest(testPackage, "TestPlanRefusesDirectoriesOfDifferentOrigins"),
+		newMutant(32, "a directory that missed the restore gets its cluster ID", plan, `isOneBackup && found.BackupID != ""`, "(isOneBackup || true)").
+			setTest(testPackage, "TestAbsentDirectoryJoinsOnlyIfItIsFromTheBackup"),
+		newMutant(32, "a node starts on a directory between two cluster IDs", "node/datadir/datadir.go", "case lastStamp != nil &&", "case false &&").
+			setTest(testPackage, "TestInterruptedApplyIsRepeatedWithTheSameOrANewPlan"),
 	)
 }
