@@ -120,7 +120,7 @@ func (l *latencyTable) summarizeWindow(now time.Duration) map[clustermap.Incarna
 	summaries := map[clustermap.IncarnationID]latencySummary{}
 	maps.DeleteFunc(l.links, func(link pingLink, buckets *[latencyWindowSeconds]pingBucket) bool {
 		summary, observer := summaries[link.member], pingBucket{}
-		for index, bucket := range buckets {
+		for index, bucket := range *buckets {
 			if int64(now/time.Second)-bucket.second < latencyWindowSeconds {
 				observer.addCounts(bucket)
 				summary.seconds[index].addCounts(bucket)
