@@ -15,7 +15,7 @@ The first design copied what the cluster stores: each volume's new records, each
 | A restore | Replays logs, and finds records by address among the packs of all cuts | Reads a sorted run, whose entries name their bytes |
 | Reading a body | Sequential, by the storage server itself | A random read, and one more transfer |
 
-The last row is the price, and the reason why the CPU target is missed below when every write is archived.
+The last row is the price, which is measured below.
 
 ## Finding the changes
 
@@ -43,7 +43,28 @@ A head refers only to its own files and its predecessor's, so each file is neede
 ## What the simulation found
 
 Each restore point is read when it is stored. Its versions join the history as reads, and publishers write between the marks of a cut. Within 50 seeds that found two failures of progress, and none of safety:
-a batch without bodies made an owner report a file that it had not stored, and a stop and a start within one pause of the pruning ended the rounds for good.
+a batch without bodies made an owner report a file that it had not stored, and a stop and a start within one pause of the pruning ended the rounds for good. 500 further seeds passed.
+A test by hand found a third fault: every later restore point needed a pack that the archive had lost, without a warning. Pruning now also compares the head with a listing.
 
 ## Measured
 
+Six cores for the servers, on a machine whose other work disturbed every latency. The loads ran with all files in memory.
+
+| First copy of 200,000 objects of 8 KiB | Metadata servers | Storage servers |
+|---|---|---|
+| Whole records over the network, and a growing buffer for each file | 61 and 45 µs for each | 30 and 27 µs |
+| Only the pieces' bytes, and pooled buffers | 20 and 16 µs | 22 and 23 µs |
+
+The two changes were measured only together. The growth of buffers was 13% of the first profile. Merging adjacent pieces into one disk read was removed with them, since the pieces of one shard are rarely adjacent.
+On a disk that wrote 658 MiB/s, and that also held the archive, 2 GiB of such objects took 7.8 s (272 MiB/s), and two million of 64 bytes 33 s.
+The peak memory of a metadata server rose by 63 MiB and then by 66 MiB in those copies, and by 63 and 80 MiB in copies of a tenth of the size.
+
+| 8,000 creates/s of 8 KiB, alternating, with an interval of 5 s | Without a backup | With one |
+|---|---|---|
+| CPU of all servers, µs for each write | 299, 321, 314 | 319, 341, 344 |
+| Of that, metadata and storage servers | 137, 140, 144 | 173, 170, 182 |
+| p99, ms | 73, 17, 348 | 358, 34, 34 |
+
+An earlier series with more interference had 317, 326 and 331 µs against 340, 335 and 363. One pair at 10,000 creates/s had a p99 of 11 against 28 ms, and its oldest restore point was 1.48 intervals old.
+The total stays within 10% only because batches grow with the delay, and because a write costs 300 µs at this load. At the 100 µs of a busy cluster, the same 35 µs would be a third.
+The two undisturbed pairs suggest twice the p99, against an aim of 20% more. Its cause was not found. The next step for both is to let storage servers write the packs, which saves a transfer and two copies, but needs the archive on their hosts too.
