@@ -97,7 +97,9 @@ func (f *follower) callSource(current *clustermap.Map, awaited clustermap.Versio
 		awaited = max(awaited, w.callerDemand.getAwaitedVersion())
 		return awaited <= w.GetMap().Version
 	})
-	if err == nil {
+	// A source that was paused across a rollback may have a map that the backend has lost, until its next read (bug 851).
+	isSourceStale := err == nil && reply.ReadAge > w.options.PollInterval*3/2
+	if err == nil && !isSourceStale {
 		err = w.applyUpdate(&reply.Update)
 	}
 	if err != nil {
@@ -107,8 +109,10 @@ func (f *follower) callSource(current *clustermap.Map, awaited clustermap.Versio
 		layouts.RequestLayoutFromNextServer()
 	}
 	// The source had a map at least as new as every one that was published ReadAge before the request arrived, and so before sentAt.
-	w.recordFreshness(sentAt - reply.ReadAge)
-	if reply.ReadAge > w.options.PollInterval*3/2 || reply.Update.Position.Version < max(awaited, current.Version) {
+	if !isSourceStale || reply.Update.Position.Version <= current.Version {
+		w.recordFreshness(sentAt - reply.ReadAge)
+	}
+	if isSourceStale || reply.Update.Position.Version < max(awaited, current.Version) {
 		return fmt.Errorf("the source has read map version %d %s ago", reply.Update.Position.Version, reply.ReadAge)
 	}
 	return nil
