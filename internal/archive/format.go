@@ -9,6 +9,7 @@ import "tenure/internal/cluster/clustermap"
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple Entry Span FileID FileUse
 //msgp:replace clustermap.BucketID with:uint32
+//msgp:replace clustermap.CreationID with:uint64
 //msgp:replace clustermap.Version with:uint64
 //msgp:replace clustermap.ClusterTime with:int64
 //msgp:limit arrays:1048576
@@ -24,6 +25,8 @@ type Header struct {
 	ID uint64
 	// ClusterID is cluster.id of the only cluster that writes to the archive.
 	ClusterID string
+	// CreationID tells that cluster from a later one with the same configuration, whose rounds start again.
+	CreationID clustermap.CreationID
 	// SecretCheck is the result of ComputeSecretCheck for cluster.secret.
 	SecretCheck []byte
 }

@@ -397,13 +397,16 @@ func (z *FileUse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "ID"
-	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o = append(o, 0x84, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "ClusterID"
 	o = append(o, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ClusterID)
+	// string "CreationID"
+	o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
+	o = msgp.AppendUint64(o, uint64(z.CreationID))
 	// string "SecretCheck"
 	o = append(o, 0xab, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74, 0x43, 0x68, 0x65, 0x63, 0x6b)
 	o = msgp.AppendBytes(o, z.SecretCheck)
@@ -440,28 +443,38 @@ func (z *Header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ClusterID")
 				return
 			}
+		case "CreationID":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CreationID")
+					return
+				}
+				z.CreationID = clustermap.CreationID(zb0002)
+			}
 		case "SecretCheck":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadBytesHeader(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadBytesHeader(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SecretCheck")
 				return
 			}
-			if zb0002 > z95d4eaf5limitArrays {
+			if zb0003 > z95d4eaf5limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if z.SecretCheck == nil || uint32(cap(z.SecretCheck)) < zb0002 {
-				z.SecretCheck = make([]byte, zb0002)
+			if z.SecretCheck == nil || uint32(cap(z.SecretCheck)) < zb0003 {
+				z.SecretCheck = make([]byte, zb0003)
 			} else {
-				z.SecretCheck = z.SecretCheck[:zb0002]
+				z.SecretCheck = z.SecretCheck[:zb0003]
 			}
-			if uint32(len(bts)) < zb0002 {
+			if uint32(len(bts)) < zb0003 {
 				err = msgp.ErrShortBytes
 				return
 			}
-			copy(z.SecretCheck, bts[:zb0002])
-			bts = bts[zb0002:]
+			copy(z.SecretCheck, bts[:zb0003])
+			bts = bts[zb0003:]
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -476,7 +489,7 @@ func (z *Header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Header) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 10 + msgp.StringPrefixSize + len(z.ClusterID) + 12 + msgp.BytesPrefixSize + len(z.SecretCheck)
+	s = 1 + 3 + msgp.Uint64Size + 10 + msgp.StringPrefixSize + len(z.ClusterID) + 11 + msgp.Uint64Size + 12 + msgp.BytesPrefixSize + len(z.SecretCheck)
 	return
 }
 

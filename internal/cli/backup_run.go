@@ -29,7 +29,8 @@ func newBackupStartCommand() *cobra.Command {
 		Long: `Make the running cluster keep an archive of restore points.
 
 The backup lasts through restarts and failures until 'tenure backup stop'.
-Run the command again to replace its settings.
+Run the command again to replace its settings. Without --keep, a period that is
+longer than the default stays.
 
 The metadata servers write the archive. So a directory is a path on their hosts,
 and must be one file system that all of them mount there. The command checks that.`,
@@ -51,7 +52,7 @@ and must be one file system that all of them mount there. The command checks tha
 			return err
 		}
 		settings.Buckets = slices.Compact(slices.Sorted(slices.Values(*buckets)))
-		return startBackup(c, settings)
+		return startBackup(c, settings, flags.Changed("keep"))
 	})
 }
 
@@ -86,7 +87,8 @@ func buildBackupSettings(c adminContext, location store.Location, interval, keep
 	return settings, controllerrpc.ValidateBackupSchedule(settings.Interval, settings.Keep)
 }
 
-func startBackup(c adminContext, settings clustermap.BackupSettings) error {
+// startBackup keeps the longer period of a continued archive unless hasExplicitKeep is set, since pruning cannot be undone.
+func startBackup(c adminContext, settings clustermap.BackupSettings, hasExplicitKeep bool) error {
 	current, err := c.ReadMap()
 	if err != nil {
 		return err
@@ -104,6 +106,9 @@ func startBackup(c adminContext, settings clustermap.BackupSettings) error {
 	}
 	if isInCluster(c, settings.URL) {
 		return fmt.Errorf("%s is a bucket of this cluster, and would be lost with it; choose another service", settings.URL)
+	}
+	if previous := current.Backup; !hasExplicitKeep && previous != nil && previous.Settings.ArchiveID == settings.ArchiveID {
+		settings.Keep = max(settings.Keep, previous.Settings.Keep)
 	}
 	if err := c.ControllerClient.StartBackup(settings); err != nil {
 		return err

@@ -73,10 +73,16 @@ func (e *environment) handleProbe(request *probeRequest) (*probeReply, error) {
 
 // claimArchive returns the ID of this cluster's archive in target. That is newID if target has had none.
 func (e *environment) claimArchive(target store.Store, newID uint64) (uint64, error) {
+	current, err := e.Watcher.Refresh()
+	if err != nil {
+		return 0, err
+	}
 	header, err := archive.ReadHeader(target)
 	switch {
 	case err == nil && (header.ClusterID != e.ClusterID || !bytes.Equal(header.SecretCheck, e.SecretCheck)):
 		return 0, fmt.Errorf("it is the archive of cluster.id %q, or of another cluster.secret; choose an empty directory or prefix", header.ClusterID)
+	case err == nil && header.CreationID != current.CreationID: // Pruning requires rounds that only increase (R49).
+		return 0, errors.New("it is the archive of an earlier cluster with this cluster.id; choose an empty directory or prefix")
 	case err == nil:
 		return header.ID, nil
 	case !errors.Is(err, store.ErrNotFound):
@@ -90,5 +96,6 @@ func (e *environment) claimArchive(target store.Store, newID uint64) (uint64, er
 	if len(points) > 0 {
 		return 0, fmt.Errorf("it has %d restore points, and lacks the file %q; choose an empty directory or prefix", len(points), archive.HeaderName)
 	}
-	return newID, archive.WriteHeader(target, e.getClusterVersion(), &archive.Header{ID: newID, ClusterID: e.ClusterID, SecretCheck: e.SecretCheck})
+	header = &archive.Header{ID: newID, ClusterID: e.ClusterID, CreationID: current.CreationID, SecretCheck: e.SecretCheck}
+	return newID, archive.WriteHeader(target, e.getClusterVersion(), header)
 }
