@@ -151,3 +151,6 @@ Where does the time go, and what gives way first under more load, a hot manifest
 
 One machine cannot answer that: the objects need 3.5 TB, their copies 3.3 GB/s, and loopback has no queues. The smallest cluster that stores them has about 150 storage hosts.
 A tenth of it runs first, only to check the scripts and to size the roles.
+
+That run is in [where-the-time-goes.md](where-the-time-goes.md). **The next questions:** does a cache that is [larger than its disks](full-cache-disks.md) now stay writable at a real rate, through the loss of a storage server?
+A tenth of the shape with quotas of 10 GiB answers that. And does the full shape then hold 200 million objects through the five faults?
