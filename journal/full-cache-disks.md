@@ -36,7 +36,8 @@ The limit is the cache's size, plus what it has evicted since the volumes were c
 
 - **Evictions since the count** have not shown up as free space yet. Without them, each round would evict the same deficit again.
 - **The surplus counts the map's volumes,** and not the servers' used bytes, since a server takes minutes to delete a large volume. A volume without live bytes counts as gone.
-- **Only the servers that answer count,** with both their space and their volumes. So an outage evicts nothing.
+- **Only the servers that answer count,** with both their space and their volumes. So an outage does not look like full disks.
+- **The copies that a repair would make count too,** up to a twelfth of the space. A restart thus costs a cache that is at the limit of its disks up to that much, and any other nothing.
 - **Each cache may use a whole surplus.** A share by size would evict a small, growing cache beside a large one, on half-empty disks.
 
 ## What failed
@@ -44,3 +45,6 @@ The limit is the cache's size, plus what it has evicted since the volumes were c
 A slack of a tenth. In the simulator, with three disks of 16 MiB that turn over in 400 s, writes got 507 within 40 s of the first eviction. A condemned volume enlarges the headroom by up to a sixteenth of a disk, which left too
 little for the delay of four rounds. With an eighth, eight seeds had no refused write, no relocation and no miss of a key that was read, and the cache held 81 to 85% of the space for clients.
 With bodies whose padding wasted a third of each volume and a turnover of 1,600 s, it held 70 to 73%, and was writable too (one seed).
+
+The first version ignored a pending repair. It ran at `8db27dc0` on 15 separate storage servers with quotas of 10 GiB, at 20,700 writes/s. The cache leveled at 79% of the space for clients, with 9 to 15 GiB free, and the p99 of each 20 s
+stayed within 59 to 111 ms. Then a server was destroyed. Its repair wrote 440 MB/s into that free space, and writes got 507 for about 15 s. Unlike before, it recovered by itself, and no request failed.

@@ -22,9 +22,11 @@ const (
 )
 
 // runSmallDiskTest runs test on an empty cache whose size is far above that of the disks.
-func runSmallDiskTest(t *testing.T, test func(*cacheFixture)) {
+// The serverCount storage servers together have the space of three disks.
+func runSmallDiskTest(t *testing.T, serverCount int, test func(*cacheFixture)) {
 	scenario := newPlacementScenario(3, 1, 6)
-	scenario.Options.Storage.MaxUsedBytes, scenario.Options.Controller.VolumeCapacityBytes = cacheDiskBytes, 256<<10
+	scenario.StorageCount, scenario.Options.Storage.MaxUsedBytes = serverCount, int64(3*cacheDiskBytes/serverCount)
+	scenario.Options.Controller.VolumeCapacityBytes = scenario.Options.Storage.MaxUsedBytes / 64
 	runPlacementTest(t, scenario, func(placement *placementFixture) {
 		f := &cacheFixture{placementFixture: placement}
 		f.makeCache(100 * cacheDiskBytes)
@@ -48,7 +50,7 @@ func (f *cacheFixture) getDiskShare() float64 {
 }
 
 func TestCacheThatIsLargerThanItsDisksStaysWritable(t *testing.T) {
-	runSmallDiskTest(t, func(f *cacheFixture) {
+	runSmallDiskTest(t, 3, func(f *cacheFixture) {
 		f.readPeriodically(f.createHotSet(10), 20*time.Second)
 		f.fillSmallDisks(diskTurnover)
 		for range 10 {
@@ -64,8 +66,16 @@ func TestCacheThatIsLargerThanItsDisksStaysWritable(t *testing.T) {
 	})
 }
 
+func TestCacheMakesRoomForARepair(t *testing.T) {
+	runSmallDiskTest(t, 10, func(f *cacheFixture) {
+		f.fillSmallDisks(diskTurnover * 9 / 10)
+		f.crashNode(f.listNodes(roleStorage)[0])
+		f.fillSmallDisks(2 * time.Minute)
+	})
+}
+
 func TestUnreachableStorageServersEvictNothing(t *testing.T) {
-	runSmallDiskTest(t, func(f *cacheFixture) {
+	runSmallDiskTest(t, 3, func(f *cacheFixture) {
 		f.fillSmallDisks(diskTurnover / 2)
 		var restarts []func()
 		for _, n := range f.listNodes(roleStorage) {
@@ -81,7 +91,7 @@ func TestUnreachableStorageServersEvictNothing(t *testing.T) {
 }
 
 func TestCacheYieldsTheDisksToAnotherBucket(t *testing.T) {
-	runSmallDiskTest(t, func(f *cacheFixture) {
+	runSmallDiskTest(t, 3, func(f *cacheFixture) {
 		f.fillSmallDisks(diskTurnover * 3 / 4)
 		require.NoError(t, f.callAnyGateway(func(gateway *role.Gateway) error { return gateway.Store.CreateBucket(f.newCaller(), "releases") }))
 		body := &payload{data: bytes.Repeat([]byte{1}, diskObjectBytes)}

@@ -12,6 +12,9 @@ import (
 // the headroom for condemned volumes. The rest covers the delay until eviction frees a volume, and the differences between servers.
 const cacheSlackDivisor = 8
 
+// repairSlackDivisor limits the space that caches free for the copies of unusable servers, since those may only be restarting.
+const repairSlackDivisor = 12
+
 // diskSurplus is one measurement of the space into which caches may grow.
 type diskSurplus struct {
 	// byteCount covers all copies. It is negative if the caches must shrink.
@@ -20,13 +23,15 @@ type diskSurplus struct {
 	countedAt clustermap.ClusterTime
 }
 
-// measureSurplus follows buildPlan. It reads only the usable servers, so an outage does not look like a shortage. It returns nil if there are none.
+// measureSurplus follows buildPlan. It reads only the usable servers, so an outage does not look like full disks. It returns nil if there are none.
 func measureSurplus(tracker *volumeTracker, space storageSpace) *diskSurplus {
 	if len(space.serverHosts) == 0 {
 		return nil
 	}
 	// The map's volumes stand for the used space, since a server takes minutes to delete a large one.
 	surplusBytes := space.clientBytes - space.clientBytes/cacheSlackDivisor
+	// A repair takes its space within seconds, so the caches make room during the repair delay.
+	surplusBytes -= min(tracker.sumRepairBytes(space), space.clientBytes/repairSlackDivisor)
 	for name := range space.serverHosts {
 		surplusBytes -= tracker.serverBytes[name]
 	}
