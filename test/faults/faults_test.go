@@ -1,7 +1,7 @@
 // Package faults_test injects faults into clusters of real processes under load, and checks P1 to P5.
 //
 // A seed selects the backend, the copy count, the order of the scenarios, the victims and the durations. By default,
-// four seeds run each scenario once on each backend, and once with each copy count. With -seed-count, each seed runs all of them. See docs/testing.md.
+// six seeds run each scenario once on each backend with two copies, and once with three. With -seed-count, each seed runs all of them. See docs/testing.md.
 package faults_test
 
 import (
@@ -33,8 +33,18 @@ var (
 	outputDirectory = flag.String("output-directory", "", "an absolute path that keeps each seed's timeline, and a failed seed's history, logs and data")
 )
 
-// shortSeedCount gives each of the two backends two clusters, which share the scenarios.
-const shortSeedCount = 4
+// listSeeds returns three pairs of clusters by default. Each pair shares the scenarios, and the last one keeps three copies.
+func listSeeds() (seeds []uint64) {
+	for offset := range *seedCount {
+		seeds = append(seeds, *firstSeed+offset)
+	}
+	if *seedCount == 0 {
+		for _, offset := range []uint64{0, 1, 2, 3, 6, 7} {
+			seeds = append(seeds, *firstSeed+offset)
+		}
+	}
+	return seeds
+}
 
 func selectScenarios(seed uint64) (selected []scenario) {
 	pattern, candidates := regexp.MustCompile(*scenarioPattern), registeredScenarios
@@ -55,11 +65,7 @@ func TestFaults(t *testing.T) {
 	}
 	totals := newSummary()
 	t.Cleanup(func() { t.Log(totals.formatTable()) })
-	clusterCount := *seedCount
-	if clusterCount == 0 {
-		clusterCount = shortSeedCount
-	}
-	for seed := *firstSeed; seed < *firstSeed+clusterCount; seed++ {
+	for _, seed := range listSeeds() {
 		t.Run(fmt.Sprintf("seed-%d-%s", seed, getBackend(seed)), func(t *testing.T) {
 			t.Parallel()
 			runSeed(t, seed, selectScenarios(seed), totals, func(settings *config.Config) { settings.Cluster.CopyCount = getCopyCount(seed) })

@@ -96,7 +96,7 @@ func getHostCount(seed uint64) int { return 3 + int(seed/2%2) }
 
 // getCopyCount gives three copies to every second pair of clusters with four hosts, on which repair can restore them after the loss of one.
 func getCopyCount(seed uint64) int {
-	if getHostCount(seed) > clustermap.MaxReplicaCount && seed/4%2 == 0 {
+	if getHostCount(seed) > clustermap.MaxReplicaCount && seed/4%2 == 1 {
 		return clustermap.MaxReplicaCount
 	}
 	return clustermap.MinReplicaCount
