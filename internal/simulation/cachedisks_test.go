@@ -18,7 +18,7 @@ const (
 	cacheDiskBytes  = 16 << 20
 	// diskObjectCount objects fill the part of three such disks that is not headroom, with two copies.
 	diskObjectCount = 3 * cacheDiskBytes / 8 * 7 / 2 / diskObjectBytes
-	diskTurnover = 400 * time.Second
+	diskTurnover    = 400 * time.Second
 )
 
 // runSmallDiskTest runs test on an empty cache whose size is far above that of the disks.
