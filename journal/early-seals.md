@@ -48,12 +48,25 @@ One answer that is 125 ms late left the next 10 s to the lease. On shared virtua
 | Wait four times as long as the latest delay | Not built. It gains little before it reaches the lease, and seals a silence of 1.5 s after a stall of 0.3 s, which `TestOnlyASuddenSilenceOfOneMemberIsSealedEarly` forbids |
 | **Ask the kernel.** It accepts a connection for a starved process, and a lost host accepts none | Chosen. The observer dials first, for 31 ms, so a cluster that is merely slow sends the arbiters nothing |
 
+With 10 million objects and 12,000 requests/s on a busy machine, two runs each:
+
+| The controller's host is lost | Election and seal | Last shards serve | Longest request |
+|---|---|---|---|
+| Without a preceding stall | 0.76, 0.68 s | 0.83, 0.78 s | 0.97, 0.89 s |
+| 2 s after each metadata server stalled for 0.3 s | 0.67, 0.71 s | 0.74, 0.79 s | 1.02, 0.94 s |
+
+On the same machine at a load average of about 200, where the p99 was 0.6 to 0.7 s before the fault, one run each had a longest request of 0.76 s and 3.6 s.
+On separate machines with 10 million entries for each owner, one owner's fault cost 3.4 to 4.9 s although its seal began after 0.5 to 0.8 s: the slowest successor needed 1.4 to 1.9 s, and the backlog 1.5 s. That is open.
+
 A *paused* process after late answers still looks exactly like a starved one, and waits for its lease: its seal started after 2.1 s in two runs.
 
 ## False seals
 
 There was none in 40 s at the peak (24,600 requests/s of 256 bytes), nor in 40 s at 60,000 offered. With a wait of 625 ms, there was none in seven minutes of a closed loop of 1,024 clients at a load average of 120 to 400.
-The fault suite's overloads, which forbid any handoff, passed on that machine too. There, a real pause often waits for the lease, as intended. The simulator has seven cases of a silence that must not be sealed. An hour at the peak was not run.
+The fault suite's overloads, which forbid any handoff, passed on that machine too. There, a real pause often waits for the lease, as intended. The simulator has seven cases of a silence that must not be sealed.
+
+`scripts/bench-faults no-fault` then ran for 3,603 s with no seal, lost lease or moved shard. It alternated each minute between a peak of 9,700 requests/s of 1 KiB and three times that, of which its 8,000 connections sent only a part.
+The servers had two cores of a virtual machine whose host took up to a third of their time. The build had the probe of hosts and the lane of batches, and none of the later changes.
 
 ## What failed
 

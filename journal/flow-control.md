@@ -198,4 +198,4 @@ On a busy machine, both builds ran at the same time, each with two gateways at 2
 | Goodput, operations/s | 2,780, 2,990, 2,560 | 3,840, 3,930, 3,390 |
 | Answered or refused within 2 s | 74, 73, 64% | 79, 83, 78% |
 
-With storage or backend servers as the limit, the goodput at 3 C was 1.06 and 1.31 C, and 0.97 and 1.37 C, in two runs each on that machine, whose load lowers the probed C.
+At 3 C, the goodput was 1.05 and 1.72 C with owners as the limit, 1.06 and 1.31 C with storage servers, and 0.97 and 1.37 C with backend servers. That is two runs each on that machine, whose load lowers the probed C.
