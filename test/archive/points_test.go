@@ -48,15 +48,18 @@ func TestEachRestorePointHasTheObjectsOfItsTime(t *testing.T) {
 	f.requireRefusal(`--bucket "pakages" does not exist`, "backup", "start", "--to", f.directory, "--bucket", "pakages")
 	f.requireRefusal("at most keep=1m0s", "backup", "start", "--to", f.directory, "--interval", "1h", "--keep", "1m")
 	f.requireRefusal(`--keep "month" is invalid`, "backup", "start", "--to", f.directory, "--keep", "month")
+	f.WaitForBalance()
 	output := f.requireCommand("backup", "start", "--to", f.directory, "--interval", "1h")
 	require.Contains(t, output, "1 bucket (without cache)")
 	require.Contains(t, output, "cluster.secret")
 	f.requireRefusal("tenure backup stop", "backup", "start", "--to", f.directory+"-other")
 	firstPoint, firstObjects := f.createPoint(), maps.Clone(expected)
 	f.createPoint() // A flush that began before the backup causes a second scan of its shard.
-	require.Less(t, len(f.readFiles("")), 100, "the files must not follow the objects")
+	require.Less(t, len(f.readFiles("")), 40, "the files must not follow the objects")
 	firstScanCount, firstBytes := f.sumMetric("tenure_backup_scanned_shards_total"), len(slices.Concat(f.readFiles("packs/")...))
 	require.GreaterOrEqual(t, int(firstScanCount), f.Config.Cluster.ShardCount)
+	require.LessOrEqual(t, int(firstScanCount), 2*f.Config.Cluster.ShardCount)
+	require.Less(t, firstBytes, 20<<20, "the bodies have 18.7 MiB, and a second scan must ship none of them")
 
 	// The changes outlast a takeover, a release and a new coordinator, without a scan or a second copy of a body.
 	maps.Copy(cached, f.putObjects(cache, "late/", slices.Repeat([]int{700}, 20)...))
