@@ -112,13 +112,17 @@ func collectDigests(result *remote.ActionResult) (files, trees, directories dige
 
 // WriteActionResult replaces the result of an action. It first stores the blobs that result has inline.
 func (c *Cache) WriteActionResult(hash string, result *remote.ActionResult) (encoded []byte, tag object.ETag, err error) {
+	size := proto.Size(result)
+	if size > MaxMessageBytes {
+		return nil, tag, NewInvalidError("the ActionResult has %d bytes; the limit is %d", size, MaxMessageBytes)
+	}
 	if _, _, _, err := collectDigests(result); err != nil {
 		return nil, tag, err
 	}
 	if err := c.writeInlineBlobs(result); err != nil {
 		return nil, tag, err
 	}
-	if err := c.request.Memory.Grow(int64(proto.Size(result))); err != nil {
+	if err := c.request.Memory.Grow(int64(size)); err != nil {
 		return nil, tag, err
 	}
 	if encoded, err = proto.Marshal(result); err != nil {

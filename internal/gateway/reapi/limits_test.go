@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"tenure/internal/gateway/api"
+	"tenure/internal/gateway/bazel"
 	"tenure/internal/gateway/reapi/reapitest"
 	"tenure/internal/gateway/traffic"
 )
@@ -64,6 +65,17 @@ func TestMessagesAreChargedBeforeTheyAreDecoded(t *testing.T) {
 	require.EqualValues(t, 2, statistics.RejectedRequests)
 	require.EqualValues(t, 2, statistics.RefusalCounts[traffic.RefusalOverload])
 	require.NoError(t, f.WriteBatch(make([]byte, 1<<20)))
+}
+
+// Every read of such a result would be a miss.
+func TestOversizedActionResultIsRefused(t *testing.T) {
+	f := startFixture(t, nil)
+	_, err := f.UpdateActionResult(f.Context, &remote.UpdateActionResultRequest{
+		InstanceName: f.Instance, ActionDigest: reapitest.ComputeDigest([]byte("action")),
+		ActionResult: &remote.ActionResult{StdoutRaw: make([]byte, bazel.MaxMessageBytes)},
+	})
+	requireCode(t, codes.InvalidArgument, "the limit is", err)
+	require.Empty(t, f.store.contents)
 }
 
 // startUpload sends the first half of data.
