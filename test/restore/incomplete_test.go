@@ -59,7 +59,7 @@ func TestLostObjectIsNeverAbsentAndExpiredOneStaysAbsent(t *testing.T) {
 		require.Equal(t, expectedStatus, s.sendRequest("registry", s3client.Request{Method: http.MethodHead, Key: key}).Status)
 	}
 	err := s.NewClient("registry").Do(t.Context(), &s3client.Request{Method: http.MethodGet, Key: "lost", SingleAttempt: true}, &s3client.Response{})
-	require.ErrorContains(t, err, "503")
+	require.ErrorContains(t, err, "DataLost")
 	require.NotContains(t, s.requireFailure(`"lost"`, "fsck"), "expired")
 
 	output := s.requireFailure(`failed     "lost"`, "backup", "restore", "--from", directory, "--at", "latest", "registry", "--to-bucket", "copy")
@@ -97,4 +97,9 @@ func TestDamagedBodiesCostOnlyTheirObjects(t *testing.T) {
 		require.Equal(t, http.StatusPreconditionFailed, restored.sendRequest("registry", create).Status)
 		restored.requireFailure(key, "fsck")
 	}
+	require.Contains(t, restored.runCommand("fsck", "--delete-lost", "--yes"), "Deleted 2 of 2")
+	for key := range bodies {
+		require.Equal(t, http.StatusNotFound, restored.sendRequest("registry", s3client.Request{Method: http.MethodGet, Key: key}).Status)
+	}
+	restored.runCommand("fsck")
 }

@@ -15,8 +15,8 @@ func NewRestoredMap(archived *Map, creation CreationID) *Map {
 	return restored
 }
 
-// LostVolumeID is a volume that no restored map lists. A version whose bytes were lost before they were archived points into it, so its reads fail (R2).
-const LostVolumeID VolumeID = 1
+// LostVolumeID is an ID that no volume has. A version that was restored without its bytes points into it, and its reads return object.ErrDataLost (R2).
+const LostVolumeID VolumeID = 0
 
 // CountUnrestoredShards returns the number of shards that await RestoreShard. Until it is 0, no shard has an owner (R51).
 func (m *Map) CountUnrestoredShards() (count int) {

@@ -102,7 +102,7 @@ func getMemberName(current *clustermap.Map, incarnation clustermap.IncarnationID
 func (c *Client) verifyPiece(pointer object.Piece, bucket clustermap.BucketID) (Piece, error) {
 	piece := Piece{Volume: pointer.Volume, Extent: fmt.Sprintf("%016x", pointer.Extent), Offset: pointer.Offset, LengthBytes: pointer.Length}
 	copies, err := c.Data.VerifyPiece(pointer)
-	if errors.Is(err, extent.ErrGone) {
+	if errors.Is(err, extent.ErrGone) || errors.Is(err, object.ErrDataLost) {
 		copies = slices.Repeat([]extent.CopyStatus{{Err: err}}, clustermap.MinReplicaCount)
 	} else if err != nil {
 		return piece, err

@@ -46,8 +46,12 @@ func (s segment) extractPayload(data, records []byte) error {
 	return nil
 }
 
+// validatePiece returns an error if no server can have the bytes of piece.
 func validatePiece(piece object.Piece) error {
 	const maxOffset = record.MaxIndex * record.PayloadSize
+	if piece.Volume == clustermap.LostVolumeID && piece.Length > 0 {
+		return fmt.Errorf("%w: the version was restored without its bytes", object.ErrDataLost)
+	}
 	if piece.Offset < 0 || piece.Length <= 0 || piece.Length > maxOffset-piece.Offset {
 		return fmt.Errorf("%w: piece %+v is outside any extent", ErrCorrupt, piece)
 	}

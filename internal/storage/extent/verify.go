@@ -22,7 +22,7 @@ type CopyStatus struct {
 }
 
 // VerifyPiece reads every copy of piece from disk, bypassing the cache. A server
-// that finds its copy damaged starts to repair it. The error is ErrGone, or a failure to read the map.
+// that finds its copy damaged starts to repair it. The error is ErrGone, object.ErrDataLost, or a failure to read the map.
 func (c *Client) VerifyPiece(piece object.Piece) ([]CopyStatus, error) {
 	if err := validatePiece(piece); err != nil {
 		return nil, err
