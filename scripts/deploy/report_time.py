@@ -48,11 +48,11 @@ class Host:
     def get_cpu_percent(self, pattern: str) -> float:
         return 100 * self.sum_increases(pattern) / self.sum_increases("cpu/.*")
 
-    def get_work_rate(self) -> float:
-        return self.sum_increases(f"node/.*/{ROLE_SERIES[self.role][0]}") / self.seconds
+    def get_work_rate(self, role: str) -> float:
+        return self.sum_increases(f"node/.*/{ROLE_SERIES[role][0]}") / self.seconds
 
-    def get_mean_latency_ms(self) -> float:
-        series = f"node/.*/{ROLE_SERIES[self.role][1]}"
+    def get_mean_latency_ms(self, role: str) -> float:
+        series = f"node/.*/{ROLE_SERIES[role][1]}"
         return 1000 * self.sum_increases(series % "sum") / max(1, self.sum_increases(series % "count"))
 
 
@@ -172,14 +172,15 @@ def print_hosts(roles: dict[str, list[Host]], network_process: str) -> None:
     rows.append(["All round trips, p50 / p99, ms", *(format_percentiles(merge_buckets(hosts, "round_trip/(.*)")) for hosts in roles.values())])
     print_table(["50% / 90% / last host", *roles], rows)
 
-    figures = {"Mean latency, ms": Host.get_mean_latency_ms, "Work/s": Host.get_work_rate} | figures
     rows = []
-    for role in ROLE_SERIES.keys() & roles.keys():
-        ordered = sorted(roles[role], key=Host.get_mean_latency_ms)
-        for rank in sorted({math.ceil(share * len(ordered)) for share in (0.5, 0.9)} | {max(1, len(ordered) - 1), len(ordered)}):
-            host = ordered[rank - 1]
-            rows.append([f"{role} {rank:3} of {len(ordered)}", host.name, *(format_number(get_figure(host)) for get_figure in figures.values())])
-    print_table(["Rank by latency", "Host", *figures], sorted(rows))
+    for role in ROLE_SERIES:
+        members = [host for hosts in roles.values() for host in hosts if role in host.role.split("+")]
+        ordered = sorted(members, key=lambda host: host.get_mean_latency_ms(role))
+        for rank, host in enumerate(ordered, 1):
+            if rank >= len(ordered) - 1 or rank in (math.ceil(share * len(ordered)) for share in (0.5, 0.9)):
+                values = (host.get_mean_latency_ms(role), host.get_work_rate(role), *(get_figure(host) for get_figure in figures.values()))
+                rows.append([f"{role} {rank} of {len(ordered)}", host.name, *map(format_number, values)])
+    print_table(["Rank by latency", "Host", "Mean latency, ms", "Work/s", *figures], rows)
 
 
 def print_stages(roles: dict[str, list[Host]]) -> None:
