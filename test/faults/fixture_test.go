@@ -276,7 +276,23 @@ func (f *fixture) waitForRepair(lost ...*process) {
 			return slices.ContainsFunc(lost, func(p *process) bool { return volume.HasServer(p.Name) })
 		})
 	})
-	require.Zero(f.t, f.countDegradedPieces())
+	f.requireGoodCopies()
+}
+
+// requireGoodCopies fails at once for a copy that is not good. It waits only for the third copies of the pieces that were written
+// to volumes of two replicas while fewer than three hosts worked (R39).
+func (f *fixture) requireGoodCopies() {
+	f.WaitForState("repair adds the third copies", func() (bool, any) {
+		report, err := f.GetAdminClient().CheckPointers(fsckConcurrency, func(admin.CheckReport) {})
+		require.NoError(f.t, err)
+		require.Zero(f.t, report.LostCount+report.UnreachableCount, "%+v", report.Problems)
+		for _, problem := range report.Problems {
+			for _, replica := range problem.Piece.Copies {
+				require.Contains(f.t, []string{admin.CopyGood, admin.CopyPending}, replica.State, "%+v", problem)
+			}
+		}
+		return report.CountProblems() == 0, report.Problems
+	})
 }
 
 func (f *fixture) requireProgram(name string, arguments ...string) {

@@ -84,7 +84,7 @@ func runReturnOfReplacedProcess(f *fixture, victim *process) {
 	f.requireRefusal(victim, "superseded|has replaced|belongs to the process")
 	require.Equal(f.t, 3, victim.GetExitStatus(), "expected RestartPreventExitStatus of the systemd units")
 	f.writeSampleObjects()
-	require.Zero(f.t, f.countDegradedPieces())
+	f.requireGoodCopies()
 
 	replacement.Kill()
 	f.holdFault()
@@ -133,7 +133,7 @@ func runAddressReuse(f *fixture, victim *process) {
 	f.requireCommand("drain", successor.Name, "--wait", clustertest.ReadyTimeout.String())
 	f.network.closeListener(victim.Name)
 	successor.Kill()
-	require.Zero(f.t, f.countDegradedPieces())
+	f.requireGoodCopies()
 	f.restartProcess(victim)
 }
 

@@ -299,7 +299,7 @@ func runFullQuota(f *fixture, victim *process) {
 func runDrainAndJoin(f *fixture, victim *process) {
 	f.requireCommand("drain", victim.Name, "--wait", clustertest.ReadyTimeout.String())
 	f.wipeProcess(victim)
-	require.Zero(f.t, f.countDegradedPieces())
+	f.requireGoodCopies()
 	f.requireCommand("drain", victim.Name, "--cancel")
 	f.restartProcess(victim)
 }
