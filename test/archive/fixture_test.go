@@ -5,11 +5,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
-	"regexp"
-	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -117,21 +114,37 @@ func (f *fixture) readFiles(prefix string) (contents [][]byte) {
 // sumMetric adds the values of the running metadata servers.
 func (f *fixture) sumMetric(name string) (sum float64) {
 	for _, process := range f.GetProcesses(config.RoleMetadata) {
-		if !process.IsRunning() {
-			continue
+		if process.IsRunning() {
+			sum += f.ReadMetric(process, name)
 		}
-		response, err := http.Get("http://admin:" + f.Config.Monitoring.Password + "@" + process.MonitoringAddress + "/metrics")
-		require.NoError(f.t, err)
-		text, err := io.ReadAll(response.Body)
-		require.NoError(f.t, err)
-		require.NoError(f.t, response.Body.Close())
-		match := regexp.MustCompile(`(?m)^` + name + ` (\S+)$`).FindSubmatch(text)
-		require.NotNil(f.t, match, name)
-		value, err := strconv.ParseFloat(string(match[1]), 64)
-		require.NoError(f.t, err)
-		sum += value
 	}
 	return sum
+}
+
+// waitForMetric waits until each metadata server reports a value between those that getLimit returns before and after the scrape.
+func (f *fixture) waitForMetric(name string, getLimit func() float64) {
+	f.t.Helper()
+	for _, process := range f.GetProcesses(config.RoleMetadata) {
+		f.WaitForState(process.Name+" reports "+name, func() (bool, any) {
+			lowest, value, highest := getLimit(), f.ReadMetric(process, name), getLimit()
+			return lowest <= value && value <= highest, []float64{lowest, value, highest}
+		})
+	}
+}
+
+func (f *fixture) waitForMetricValue(name string, expected float64) {
+	f.t.Helper()
+	f.waitForMetric(name, func() float64 { return expected })
+}
+
+// readPointTimes returns the times of the archive's restore points, in ascending order.
+func (f *fixture) readPointTimes() (times []time.Time) {
+	for _, id := range f.listPoints() {
+		point, _, err := archive.ReadPoint(f.archive, id)
+		require.NoError(f.t, err)
+		times = append(times, time.UnixMilli(point.Time))
+	}
+	return times
 }
 
 func sendRequest(t *testing.T, client *s3client.Client, request s3client.Request) error {

@@ -60,6 +60,11 @@ func TestEachRestorePointHasTheObjectsOfItsTime(t *testing.T) {
 	require.GreaterOrEqual(t, int(firstScanCount), f.Config.Cluster.ShardCount)
 	require.LessOrEqual(t, int(firstScanCount), 2*f.Config.Cluster.ShardCount)
 	require.Less(t, firstBytes, 20<<20, "the bodies have 18.7 MiB, and a second scan must ship none of them")
+	require.InDelta(t, firstBytes+len(slices.Concat(f.readFiles("runs/")...)), f.sumMetric("tenure_backup_shipped_bytes_total"), 0)
+	pointTimes := f.readPointTimes()
+	f.waitForMetric("tenure_backup_age_seconds", func() float64 { return time.Since(pointTimes[len(pointTimes)-1]).Seconds() })
+	f.waitForMetricValue("tenure_backup_max_age_seconds", (2 * time.Hour).Seconds())
+	f.waitForMetricValue("tenure_backup_gap_end_timestamp_seconds", 0)
 
 	// The changes outlast a takeover, a release and a new coordinator, without a scan or a second copy of a body.
 	maps.Copy(cached, f.putObjects(cache, "late/", slices.Repeat([]int{700}, 20)...))
@@ -87,6 +92,7 @@ func TestEachRestorePointHasTheObjectsOfItsTime(t *testing.T) {
 	// A stopped backup continues its archive, and adds a cache that is named.
 	f.requireCommand("backup", "stop")
 	require.False(t, f.readStatus().Backup.IsRunning)
+	f.waitForMetricValue("tenure_backup_age_seconds", 0)
 	maps.Copy(expected, f.putObjects(packages, "stopped/", 10, 20))
 	f.requireCommand("backup", "start", "--to", f.directory, "--bucket", "packages", "--bucket", "cache", "--bucket", "later")
 	maps.Copy(expected, cached)
@@ -106,6 +112,9 @@ func TestUnreachableArchiveIsReportedAndStopsNoWrite(t *testing.T) {
 	require.NoError(t, os.Mkdir(f.directory, 0o700))
 	f.WaitUntil("the warning", func() bool { return strings.Contains(strings.Join(f.readStatus().Warnings, ""), "has no archive") })
 	expected := f.putObjects(client, "", slices.Repeat([]int{1000}, 100)...)
+	const maxAge = 15500 * time.Millisecond
+	f.waitForMetricValue("tenure_backup_max_age_seconds", maxAge.Seconds())
+	f.WaitUntil("the backup is late", func() bool { return f.ReadMetric(f.FindController(), "tenure_backup_age_seconds") > maxAge.Seconds() })
 	f.requireRefusal("the backup is failing", "backup", "create")
 	require.Positive(t, f.sumMetric("tenure_backup_failing"))
 
@@ -113,6 +122,16 @@ func TestUnreachableArchiveIsReportedAndStopsNoWrite(t *testing.T) {
 	require.NoError(t, os.Rename(f.directory+"-unmounted", f.directory))
 	f.WaitUntil("the recovery", func() bool { return f.readStatus().Backup.Failure == "" })
 	f.requirePoint(f.createPoint(), expected)
+	f.waitForMetric("tenure_backup_gap_end_timestamp_seconds", func() float64 {
+		times := f.readPointTimes()
+		for index := len(times) - 1; index > 0; index-- {
+			if times[index].Sub(times[index-1]) > maxAge {
+				return float64(times[index].Unix())
+			}
+		}
+		require.FailNow(t, "the restore points have no gap", "times=%v", times)
+		return 0
+	})
 }
 
 func TestOldRestorePointsAndTheirBodiesArePruned(t *testing.T) {

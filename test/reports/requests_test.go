@@ -33,11 +33,12 @@ func TestMetricsCountEachRequest(t *testing.T) {
 	gateway, metadata, storage, backend := f.scrape("gateway"), f.scrape("metadata"), f.scrape("storage"), f.scrape("backend")
 	start := time.Now()
 	f.sendToKeys(http.StatusOK, http.MethodPut, count)
-	elapsedSeconds := time.Since(start).Seconds()
+	elapsed := time.Since(start)
+	f.requireCallTimings(gateway, metadata, storage, count, elapsed)
 	f.requireIncrease("gateway", gateway, bounds{
 		formatRequestSeries("PutObject", 200):                             expectExactly(count),
 		`tenure_s3_request_duration_seconds_count{operation="PutObject"}`: expectExactly(count),
-		`tenure_s3_request_duration_seconds_sum{operation="PutObject"}`:   {1e-6, elapsedSeconds},
+		`tenure_s3_request_duration_seconds_sum{operation="PutObject"}`:   {1e-6, elapsed.Seconds()},
 		"tenure_s3_received_bytes_total":                                  expectExactly(totalBytes),
 		"tenure_s3_sent_bytes_total":                                      expectExactly(0),
 		"tenure_gateway_bodies_total":                                     expectExactly(count),

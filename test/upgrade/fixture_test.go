@@ -159,6 +159,16 @@ func (f *fixture) requireFormat(version clusterversion.Version, excluded ...*pro
 	}
 }
 
+// waitForVersionMetrics waits until every node reports active as the cluster's version, and the highest version of installed.
+func (f *fixture) waitForVersionMetrics(active clusterversion.Version, installed release) {
+	for _, p := range f.Processes {
+		f.WaitForState(p.Name+" reports its versions", func() (bool, any) {
+			versions := [2]float64{f.ReadMetric(p, "tenure_cluster_version"), f.ReadMetric(p, "tenure_max_cluster_version")}
+			return versions == [2]float64{float64(active), float64(installed.maxVersion)}, versions
+		})
+	}
+}
+
 // requireReadableValues fails if a node has met a stored value of a later version. It may have rebuilt that value, which no client notices.
 func (f *fixture) requireReadableValues() {
 	for _, p := range f.Processes {

@@ -73,6 +73,7 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	slices.Reverse(reversed)
 	state.exchangeState()
 	require.Contains(t, f.readUpgrade(f.next).NextStep, "none")
+	f.waitForVersionMetrics(f.previous.maxVersion, f.previous)
 
 	verifier.RecordEvent("forward")
 	f.rollCluster(order, f.next, f.previous, [2]string{"metadata-2", "storage-1"}, state)
@@ -80,6 +81,7 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	require.Contains(t, f.requireCommand(f.next, "status"), warning)
 	f.requireRefusal(f.previous, "cannot finalize", "upgrade", "finalize", "--yes")
 	f.requireFormat(f.previous.maxVersion)
+	f.waitForVersionMetrics(f.previous.maxVersion, f.next)
 
 	verifier.RecordEvent("back")
 	f.rollCluster(order, f.previous, f.next, [2]string{"backend-3", "gateway-1"}, state)
@@ -93,6 +95,7 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	require.True(t, f.readUpgrade(f.next).CanFinalize)
 	f.requireCommand(f.next, "upgrade", "finalize", "--yes")
 	f.requireFormat(f.next.maxVersion)
+	f.waitForVersionMetrics(f.next.maxVersion, f.next)
 	state.exchangeState()
 	for _, p := range order[:len(config.GetRoles())] { // Each role reads what it has stored with the new version, and a server runs its migrations.
 		f.restartNode(p, f.next, f.next)
