@@ -119,7 +119,34 @@ The trace found three costs.
 - **Page faults are the largest part of the tail in the first 15 s,** while the cache fills and the heap doubles. They took 24% of a core, and 60% during the slowest requests. Afterwards the tail follows the MD5 of uploads of 10 MB,
   which takes a gateway's only core for 25 ms. The load generator's own delay has a p99 of 7 to 12 ms under this load.
 
+## After
+
+[The manual](../docs/performance.md) has the runs of 30 s with 8 KiB. **They show no gain:** at 16,000/s the p99 was 23, 506, 55 and 153 ms, against 25, 51 and 26 before. The three bad runs had 2 to 21 seconds of the disk's slow state.
+Each of them followed other writes to its disk, and I did not swap the order, so it is open whether the new build provokes that state. Its first runs after a fill also wrote 23 to 24 KiB for each operation instead of 21, and its owners took 43 to 46 µs instead of 32.
+Later runs wrote 20 to 21. Merges that the varied ratio leaves due after a fill are the likely cause, and that was not traced.
+
+The table was repeated once, at `2ae8b99b` for 20 s. Half of that run had the slow state, so it shows what that does, and not what the changes do.
+
+| ms | Input | Wait for an append | Append | Wait for a log batch | Log put | Copies | Fence get | Reply | All |
+|---|---|---|---|---|---|---|---|---|---|
+| Typical | 0.1 | 2.0 | 2.5 | 3.6 | 1.7 | 0.1 | 0.5 | 0.3 | 10.8 |
+| Slowest 1% | 0.3 | 2.3 | 104.7 | 23.8 | 42.2 | 0.1 | 1.2 | 2.7 | 177.4 |
+
+The roles took 69, 35, 33 and 21 µs, and the cores were 28 to 38% idle. The device wrote 19.6 KiB for each operation, in 10,800 writes and 3,500 flushes a second. Extents had 1,815 synced writes a second, with a p99 of 20 ms.
+**The p99 of each second was 19 to 230 ms in the first eleven, and 12 to 20 in the last nine,** after the disk had recovered. Before the changes, the seconds of a run without that state had 15 to 33, apart from its last, partial one.
+
+A second run switched the owners' use of the gateways' cores, on a host that withheld a fifth of the time. It lowered the median from 47 to 30 ms, and the p99 from 208 to 142.
+
+## What stands in the way
+
+- **The disk.** The bodies are 16 of the 20 KiB, so no saving elsewhere moves the slow state by more than a fifth. 10,000 writes/s per core would need 625 MiB/s, and the disk sustains 450.
+  A test program overwrote 256 MiB at 700 MiB/s for 16 s, and then appended 330 MiB/s for 44 s, in writes of 256 KiB and with a p99 of 1 to 2 ms. [Another machine](tail-at-ten-million.md) slowed down under such appends.
+  So neither the rate nor the count of writes alone explains the state: 19,500 device writes and flushes a second did not cause it, and it lasted through 12,700.
+- **The gateway's 65 µs** limit two cores to 30,000 writes/s. Socket calls and `epoll_pwait` are 34% of it, hashes 14% and copies 6%. No other function has more than 1.5%.
+  Of a lookup's 35 to 42 µs there, 39% are those calls.
+- **A serial writer** pays for three syncs that the floor lacks, and **a wide cluster** for a frame in each direction for each request. Neither changed.
+
 ## Unprotected answers
 
-They appeared in two of these runs, and in both the host withheld more than a quarter of the servers' time, with requests of over 600 ms. No run on a quiet host had any. A copy and a round each time out after 250 ms,
-so a stall of the whole machine or of its one disk is the likely cause of the earlier ones too.
+Three runs had some. In two, the host withheld over a quarter of the servers' time. In the third it withheld none, but the disk had two slow seconds, and the p99 was 506 ms. A copy and a round each time out after 250 ms,
+and here all witnesses share one disk. So a stall of the whole machine or of that disk is the likely cause of the earlier ones too.
