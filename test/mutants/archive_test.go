@@ -18,7 +18,7 @@ func init() {
 			setTest("internal/archive", pruningTest),
 		newMutant(50, "the journal lacks tombstones", "metadata/index/merge.go", " && !r.isJournaled", "").
 			setTest("internal/simulation", handoffTest),
-		newMutant(50, "an incomplete journal is shipped", "metadata/index/journal.go", "if s.state.journal.floor.isAfter(position) {", "if false {").
+		newMutant(50, "an incomplete journal is shipped", "metadata/index/journal.go", "return !s.state.journal.floor.isAfter(position)", "return true").
 			setTest("internal/metadata/index", "TestChangesBringACopyUpToDateOrAreRefused"),
 		newMutant(50, "a bucket that was omitted gets no scan", "metadata/archiver/round.go", "bucket.ID < base.Map.NextBucketID &&", "false &&").
 			setTest("internal/simulation", handoffTest),

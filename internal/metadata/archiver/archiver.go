@@ -34,6 +34,8 @@ type Options struct {
 	StoreTimeout time.Duration
 	// FileBytes, BlockBytes and BatchBytes are the sizes of a file, of a block, and of the bodies that are read together.
 	FileBytes, BlockBytes, BatchBytes int
+	// PaceStepBytes is the size of the bodies that a round ships between two pauses. A larger step delays more requests, and a smaller one costs more calls.
+	PaceStepBytes int64
 }
 
 // GetDefaultOptions returns the options for production use.
@@ -41,7 +43,7 @@ func GetDefaultOptions() Options {
 	return Options{
 		MinHoldTimeout: 100 * time.Millisecond, MaxHoldTimeout: 400 * time.Millisecond,
 		MaxRoundInterval: 5 * time.Minute, ScanDuration: 2 * time.Minute, MaxPinDuration: 15 * time.Minute, StoreTimeout: 3 * time.Minute,
-		FileBytes: 16 << 20, BlockBytes: archive.DefaultBlockBytes, BatchBytes: 4 << 20,
+		FileBytes: 16 << 20, BlockBytes: archive.DefaultBlockBytes, BatchBytes: 4 << 20, PaceStepBytes: 512 << 10,
 	}
 }
 

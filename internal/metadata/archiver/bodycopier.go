@@ -24,7 +24,8 @@ const (
 // bodyCopier collects the entries of one run in batches, and copies their bodies from the cluster to packs before it adds them.
 type bodyCopier struct {
 	*shipment
-	run *archive.RunWriter
+	pacer *shardPacer
+	run   *archive.RunWriter
 	// lacksBodies is as in shippedShard.
 	lacksBodies bool
 
@@ -49,7 +50,6 @@ func (c *bodyCopier) addEntry(entry archive.Entry, pieces []object.Piece) error 
 	for _, piece := range pieces {
 		size += piece.Length
 	}
-	c.bodyBytes.Add(size)
 	if size > archive.MaxBodySpanBytes {
 		spans, readErr, err := c.copyLargeBody(pieces, size)
 		if err = cmp.Or(err, c.setBody(&entry, spans, readErr)); err != nil {
@@ -66,7 +66,19 @@ func (c *bodyCopier) addEntry(entry archive.Entry, pieces []object.Piece) error 
 		c.reads = append(c.reads, extent.PieceRead{Piece: piece})
 	}
 	c.pending, c.pendingBytes = append(c.pending, pendingEntry{Entry: entry, pieceCount: len(pieces), size: int(size)}), c.pendingBytes+int(size)
-	return nil
+	return c.keepPace(entryCost + pieceCost*int64(len(pieces)) + size)
+}
+
+// keepPace ships the pending entries and waits, if cost ends a step ahead of the schedule. So batches grow only while a shard is behind.
+func (c *bodyCopier) keepPace(cost int64) error {
+	if !c.pacer.addCost(cost) {
+		return nil
+	}
+	err := c.flushBatch()
+	if err == nil {
+		c.pacer.waitForStep()
+	}
+	return err
 }
 
 // setBody gives entry the result of its copy. It returns readErr unless the shard can do without the copy.
@@ -100,7 +112,7 @@ func (c *bodyCopier) copyLargeBody(pieces []object.Piece, size int64) (spans []a
 			return nil, readErr, nil
 		}
 		added, err := c.packs.AppendSpans(payload)
-		if err = cmp.Or(err, c.round.ctx.Err()); err != nil {
+		if err = cmp.Or(err, c.round.ctx.Err(), c.keepPace(int64(len(payload)))); err != nil {
 			return nil, nil, err
 		}
 		spans = append(spans, added...)

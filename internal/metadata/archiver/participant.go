@@ -34,6 +34,8 @@ type participant struct {
 
 	mutex   sync.Mutex
 	current *ownerRound
+	// expectedShardCost is the estimate of each shardPacer.
+	expectedShardCost int64
 }
 
 // ownerRound is an owner's part of one round. participant.mutex guards the fields from cut on.
@@ -207,16 +209,6 @@ func (p *participant) runShipment(round *ownerRound, cut *metadata.Cut, request 
 	defer p.mutex.Unlock()
 	round.reply = reply
 	p.endRound(round)
-}
-
-// waitForPace returns once share of the round's PaceDuration has passed since startTime.
-func (p *participant) waitForPace(round *ownerRound, startTime time.Duration, share float64) {
-	getDelay := func() time.Duration {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		return startTime + time.Duration(share*float64(round.request.PaceDuration)) - p.Endpoint.Runtime.Now()
-	}
-	p.changed.WaitUntil(p.Endpoint.Runtime, max(0, getDelay()), func() bool { return round.ctx.Err() != nil || getDelay() <= 0 })
 }
 
 func (p *participant) isPinned(id clustermap.VolumeID) bool {

@@ -27,7 +27,7 @@ type shardWriter struct {
 }
 
 // writeShard brings base up to date with shard. Without changes, it scans the shard, and takes only bodies from base.
-func (s *shipment) writeShard(shard *metadata.CutShard, base archive.Shard, changes *index.EntryCursor) (*shippedShard, error) {
+func (s *shipment) writeShard(shard *metadata.CutShard, base archive.Shard, changes *index.EntryCursor, pacer *shardPacer) (*shippedShard, error) {
 	mergedCount := countMergedRuns(shard.ID, &base, s.request.ClusterTime, s.round.keep)
 	if needsRepair, err := s.needsMissingPack(base.Runs); err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func (s *shipment) writeShard(shard *metadata.CutShard, base archive.Shard, chan
 	if w.isOldest = mergedCount == len(base.Runs); w.isOldest {
 		w.sparsePacks, state.MergedAt = selectSparsePacks(packUses), s.request.ClusterTime
 	}
-	w.output = &bodyCopier{shipment: s, run: archive.NewRunWriter(s.blocks, s.options.BlockBytes, packUses)}
+	w.output = &bodyCopier{shipment: s, pacer: pacer, run: archive.NewRunWriter(s.blocks, s.options.BlockBytes, packUses)}
 	if err := w.mergeEntries(); err != nil {
 		return nil, err
 	}

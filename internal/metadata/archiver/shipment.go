@@ -19,8 +19,6 @@ const (
 	shardConcurrency = 4
 	// maxFailureCount ends a shipment, since a body that no server returns costs each shard a timeout.
 	maxFailureCount = 8
-	// unpacedBytes is the size of the bodies from which a shipment is spread over its PaceDuration.
-	unpacedBytes = 4 << 20
 )
 
 // shipment stores one owner's part of a cut. Its shards share files, so a small round has two for each owner.
@@ -32,17 +30,22 @@ type shipment struct {
 	packs, blocks *archive.FileWriter
 	missingFiles  map[archive.FileID]bool
 
-	bodyBytes, failureCount atomic.Int64
-	hasLostBody             atomic.Bool
+	failureCount atomic.Int64
+	hasLostBody  atomic.Bool
 }
 
 // shardTask is the work for one shard.
 type shardTask struct {
 	*metadata.CutShard
 	base archive.Shard
-	// changes is nil if the shard needs a scan.
-	changes *index.EntryCursor
-	result  *shippedShard
+	// pacer is nil if the shard needs a scan.
+	pacer  *shardPacer
+	result *shippedShard
+}
+
+// getShippedPosition returns the latest flush of the shard that the archive has.
+func (t *shardTask) getShippedPosition() index.FlushPosition {
+	return index.FlushPosition{Epoch: t.base.Epoch, Sequence: t.base.FlushSequence}
 }
 
 func newShipment(owner *participant, round *ownerRound, request *shipRequest) *shipment {
@@ -64,11 +67,12 @@ func (s *shipment) planTasks(shards []metadata.CutShard) []*shardTask {
 	for position := range shards {
 		task := &shardTask{CutShard: &shards[position], base: s.round.base[shards[position].ID]}
 		if task.base.MapVersion != 0 && task.base.MapVersion >= s.request.ScanBefore {
-			shipped := index.FlushPosition{Epoch: task.base.Epoch, Sequence: task.base.FlushSequence}
-			task.changes = task.Snapshot.NewChangeCursor(shipped)
-			task.TrimJournal(shipped)
+			if task.Snapshot.HasAllChangesSince(task.getShippedPosition()) {
+				task.pacer = &shardPacer{shipment: s, position: len(incremental), shardCount: len(shards)}
+			}
+			task.TrimJournal(task.getShippedPosition())
 		}
-		if task.changes != nil {
+		if task.pacer != nil {
 			incremental = append(incremental, task)
 		} else {
 			scans = append(scans, task)
@@ -83,10 +87,7 @@ func (s *shipment) shipShards(shards []metadata.CutShard) *shipReply {
 	var hasScanned atomic.Bool
 	err := sched.RunParallel(s.Endpoint.Runtime, len(tasks), shardConcurrency, func(position int) error {
 		task := tasks[position]
-		if task.changes != nil && s.bodyBytes.Load() >= unpacedBytes {
-			s.waitForPace(s.round, s.startTime, float64(position)/float64(len(tasks)))
-		}
-		if task.changes == nil && hasScanned.Swap(true) && s.Endpoint.Runtime.Now()-s.startTime > s.options.ScanDuration || s.failureCount.Load() >= maxFailureCount {
+		if task.pacer == nil && hasScanned.Swap(true) && s.Endpoint.Runtime.Now()-s.startTime > s.options.ScanDuration || s.failureCount.Load() >= maxFailureCount {
 			return nil
 		}
 		if err := s.shipShard(task); err != nil {
@@ -117,11 +118,16 @@ func (s *shipment) shipShards(shards []metadata.CutShard) *shipReply {
 
 // shipShard sets task.result. It replaces the shard's runs if it finds one of them damaged.
 func (s *shipment) shipShard(task *shardTask) (err error) {
-	if task.result, err = s.writeShard(task.CutShard, task.base, task.changes); archive.IsDamage(err) && len(task.base.Runs) > 0 {
-		s.Logger.Warn("the archive is damaged; copying the shard again", "shard", task.ID, "error", err)
-		task.result, err = s.writeShard(task.CutShard, archive.Shard{}, nil)
+	var changes *index.EntryCursor
+	if task.pacer != nil {
+		task.pacer.waitForStep()
+		changes = task.Snapshot.NewChangeCursor(task.getShippedPosition()) // This sorts the memtables, so it also waits for the shard's turn.
+		defer task.pacer.updateExpectedCost(costDecay)
 	}
-	task.changes = nil
+	if task.result, err = s.writeShard(task.CutShard, task.base, changes, task.pacer); archive.IsDamage(err) && len(task.base.Runs) > 0 {
+		s.Logger.Warn("the archive is damaged; copying the shard again", "shard", task.ID, "error", err)
+		task.result, err = s.writeShard(task.CutShard, archive.Shard{}, nil, nil)
+	}
 	return err
 }
 

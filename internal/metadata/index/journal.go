@@ -128,10 +128,15 @@ type EntryCursor struct {
 // NewEntryCursor returns an unpositioned cursor over all entries.
 func (s *Snapshot) NewEntryCursor() *EntryCursor { return s.newEntryCursor(s.state.runs) }
 
+// HasAllChangesSince reports whether NewChangeCursor returns a cursor for position.
+func (s *Snapshot) HasAllChangesSince(position FlushPosition) bool {
+	return !s.state.journal.floor.isAfter(position)
+}
+
 // NewChangeCursor returns an unpositioned cursor over the keys that have changed since the flush at position, which is a result of
 // GetFlushPosition at this or an earlier epoch. It returns nil if the journal lacks some of them.
 func (s *Snapshot) NewChangeCursor(position FlushPosition) *EntryCursor {
-	if s.state.journal.floor.isAfter(position) {
+	if !s.HasAllChangesSince(position) {
 		return nil
 	}
 	var runs []*run
