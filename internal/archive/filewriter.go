@@ -8,10 +8,15 @@ import (
 	"tenure/internal/archive/store"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/sched"
 )
 
-// maxChunkBytes is the size of the pooled buffers that hold a file until it is stored. Fresh memory for each file would cost more than its copy.
-const maxChunkBytes = 1 << 20
+const (
+	// maxChunkBytes is the size of the pooled buffers that hold a file until it is stored. Fresh memory for each file would cost more than its copy.
+	maxChunkBytes = 1 << 20
+	// bytesPerYield takes its checksum and its copy about 100 µs.
+	bytesPerYield = 256 << 10
+)
 
 // FileWriter packs spans into files of one kind and round. It is safe for concurrent use.
 type FileWriter struct {
@@ -59,8 +64,10 @@ func (w *FileWriter) appendBytes(data []byte) {
 			w.chunks = append(w.chunks, buffer.Allocate(chunkBytes))
 		}
 		last := w.chunks[len(w.chunks)-1]
-		count := copy(last.Bytes[offset:chunkBytes], data)
-		last.Bytes, data, w.openBytes = last.Bytes[:offset+count], data[count:], w.openBytes+count
+		count := copy(last.Bytes[offset:chunkBytes], data[:min(len(data), bytesPerYield-w.openBytes%bytesPerYield)])
+		if last.Bytes, data, w.openBytes = last.Bytes[:offset+count], data[count:], w.openBytes+count; w.openBytes%bytesPerYield == 0 {
+			sched.YieldToRequests()
+		}
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	maxBatchEntryCount = 4096
 	// singleReadConcurrency limits the pieces of a batch that are read by themselves at a time.
 	singleReadConcurrency = 4
+	// entriesPerYield entries take a run about 100 µs.
+	entriesPerYield = 128
 )
 
 // bodyCopier collects the entries of one run in batches, and copies their bodies from the cluster to packs before it adds them.
@@ -191,7 +193,9 @@ func (c *bodyCopier) flushBatch() error {
 		if entry.pieceCount > 0 && entry.err == nil {
 			entry.Body, entry.IsLost, spans = spans[:1:1], false, spans[1:]
 		}
-		err = c.run.AddEntry(&entry.Entry)
+		if err = c.run.AddEntry(&entry.Entry); position%entriesPerYield == entriesPerYield-1 {
+			sched.YieldToRequests()
+		}
 	}
 	c.pending, c.reads, c.pendingBytes = c.pending[:0], c.reads[:0], 0
 	return err
