@@ -12,6 +12,10 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tenure/internal/platform/buffer"
 )
 
 const (
@@ -21,6 +25,8 @@ const (
 	stagingDirectory = ".incomplete"
 	// abandonedAge is the age at which a staged file is taken to belong to a process that has crashed.
 	abandonedAge = time.Hour
+	// directPartBytes is a multiple of the block size of any file system.
+	directPartBytes = 1 << 20
 )
 
 // directory is a Store on a file system, which several machines may share.
@@ -51,10 +57,7 @@ func (d *directory) putFile(name string, parts [][]byte) error {
 	if err != nil {
 		return err
 	}
-	for index := 0; index < len(parts) && err == nil; index++ {
-		_, err = file.Write(parts[index])
-	}
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(writeParts(file, parts), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), filepath.Join(d.root, name))
 	}
 	if err != nil {
@@ -66,6 +69,23 @@ func (d *directory) putFile(name string, parts [][]byte) error {
 		err = syncDirectory(filepath.Join(d.root, parent))
 	}
 	return err
+}
+
+// writeParts writes the leading parts that are large and aligned past the page cache. That takes a quarter of the CPU time, and leaves
+// no burst for the sync, behind which other writes to the disk would wait.
+func writeParts(file *os.File, parts [][]byte) error {
+	isDirect := true
+	for _, part := range parts {
+		flags := 0
+		if isDirect = isDirect && len(part)%directPartBytes == 0 && buffer.IsAligned(part); isDirect {
+			flags = unix.O_DIRECT
+		}
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags) // A file system without direct I/O refuses the flag, and buffers the part.
+		if _, err := file.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // createDirectories creates name and its ancestors below the root. An absent root may be a disk that is not mounted, so it is an error.

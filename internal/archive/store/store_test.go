@@ -1,12 +1,15 @@
 package store_test
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +18,7 @@ import (
 
 	"tenure/internal/archive/store"
 	"tenure/internal/archive/store/storetest"
+	"tenure/internal/platform/buffer"
 )
 
 func TestMemoryKeepsTheContract(t *testing.T) { storetest.CheckContract(t, storetest.NewMemory()) }
@@ -23,6 +27,23 @@ func TestDirectoryKeepsTheContract(t *testing.T) {
 	created, err := store.Create(store.Location{URL: filepath.Join(t.TempDir(), "new", "archive")})
 	require.NoError(t, err)
 	storetest.CheckContract(t, created)
+}
+
+func TestDirectoryStoresAlignedPartsAmongOthers(t *testing.T) {
+	opened, err := store.Open(store.Location{URL: t.TempDir()})
+	require.NoError(t, err)
+	const partBytes = 1 << 20
+	content := buffer.AllocateZeros(2 * partBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	aligned, unaligned, short := content[:partBytes], content[1:partBytes+1], content[:100]
+	for index, parts := range [][][]byte{{aligned, content[partBytes:], short}, {aligned, short, aligned}, {nil, aligned, unaligned}} {
+		name := fmt.Sprint("packs/", index)
+		require.NoError(t, opened.Put(name, parts...))
+		expected := slices.Concat(parts...)
+		actual, err := opened.Get(name, 0, int64(len(expected)))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual), name)
+	}
 }
 
 func TestAbsentDirectoryIsNeitherEmptyNorCreated(t *testing.T) {

@@ -90,13 +90,18 @@ func (b *Buffer) GetBytes() []byte {
 	return b.Bytes
 }
 
+// IsAligned reports whether the address of data is a multiple of Alignment.
+func IsAligned(data []byte) bool {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(data)))%Alignment == 0
+}
+
 func getSizeClass(size int) int { return bits.Len(uint(max(size, Alignment) - 1)) }
 
 // allocateAligned relies on the allocator's placement of power-of-two sizes at
 // multiples of min(size, 8 KiB), and verifies it.
 func allocateAligned(size int) []byte {
 	storage := make([]byte, size)
-	if uintptr(unsafe.Pointer(&storage[0]))%Alignment != 0 {
+	if !IsAligned(storage) {
 		panic("buffer: the allocator returned an address that is not a multiple of Alignment")
 	}
 	return storage
