@@ -114,7 +114,9 @@ func (r *prefixRestoreCommand) restoreObjects(ctx context.Context, c adminContex
 	if errors.Is(err, context.Canceled) {
 		err = errors.New("interrupted")
 	}
-	if err != nil {
+	if errors.Is(err, archiverestore.ErrPointExpired) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%w; to resume, repeat the command with --at %s", err, pointTime)
 	} else if count := restore.Counts[archiverestore.OutcomeFailed].Load(); count > 0 {
 		return fmt.Errorf("the restore is incomplete: see the lines that start with \"failed\" (%d)", count)

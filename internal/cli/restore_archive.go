@@ -58,6 +58,8 @@ func restoreCluster(ctx context.Context, from *sourceFlags, settings *config.Con
 	if err := runWithProgress(progress, describeProgress, func() error { return restore.Run(ctx) }); err != nil {
 		if ctx.Err() != nil {
 			err = errors.New("interrupted")
+		} else if errors.Is(err, archiverestore.ErrPointExpired) {
+			return fmt.Errorf("%w. The cluster serves no key: empty its data directories first", err)
 		} else if errors.Is(err, archiverestore.ErrDamagedBody) {
 			err = fmt.Errorf("%w. With --accept-damage, such objects are restored as lost", err)
 		}

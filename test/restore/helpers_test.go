@@ -58,11 +58,15 @@ func startSite(t *testing.T, buckets ...string) *site {
 	return s
 }
 
-// tryCommand returns the standard output and the standard error together.
-func (s *site) tryCommand(arguments ...string) (string, error) {
+func (s *site) buildCommand(arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(s.t.Context(), s.Executable, arguments...)
 	command.Env = append(append(os.Environ(), "TENURE_CONFIG="+s.ConfigPath), s.environment...)
-	output, err := command.CombinedOutput()
+	return command
+}
+
+// tryCommand returns the standard output and the standard error together.
+func (s *site) tryCommand(arguments ...string) (string, error) {
+	output, err := s.buildCommand(arguments...).CombinedOutput()
 	return string(output), err
 }
 

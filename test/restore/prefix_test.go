@@ -60,6 +60,7 @@ func TestPrefixRestore(t *testing.T) {
 	s := startArchivedSite(t)
 	s.checkNewBucket()
 	s.checkInPlace()
+	s.checkConfirmation()
 	s.checkRulesAndResumption()
 	s.checkDamage()
 	s.checkMistakes()

@@ -238,7 +238,7 @@ func (r *PrefixRestore) recordFailure(key string, err error) error {
 	isRefusal := errors.Is(err, object.ErrCreateOnly) || errors.Is(err, object.ErrConditionRequired) || errors.Is(err, object.ErrContentMismatch)
 	switch {
 	case archive.IsDamage(err) && r.source.isPruned(r.point.GetID()):
-		return errors.New(r.source.explainError(r.point.GetID(), err).Error())
+		return r.source.explainError(r.point.GetID(), err)
 	case archive.IsDamage(err) || errors.Is(err, errLostBeforeBackup) || isRefusal:
 		r.recordResult(Result{Key: key, Outcome: OutcomeFailed, Err: err})
 		return nil

@@ -17,6 +17,9 @@ import (
 // TimeLayout has the precision of a restore point, so that ParseTime of the result selects that point.
 const TimeLayout = "2006-01-02T15:04:05.000Z07:00"
 
+// ErrPointExpired means that the backup has pruned a restore point while it was read. It wraps no damage, and a repetition cannot succeed.
+var ErrPointExpired = errors.New("the restore point has expired meanwhile")
+
 // Source is an opened archive.
 type Source struct {
 	Store  store.Store
@@ -76,7 +79,7 @@ func (s *Source) isPruned(id archive.PointID) bool {
 // explainError tells the pruning of the restore point with id from damage.
 func (s *Source) explainError(id archive.PointID, err error) error {
 	if archive.IsDamage(err) && s.isPruned(id) {
-		return fmt.Errorf("the restore point %s has expired meanwhile; select a later one, or raise --keep of the backup: %w", FormatPointTime(id), err)
+		return fmt.Errorf("%w (%s); raise --keep of the backup, and select a later point than %s", ErrPointExpired, err.Error(), FormatPointTime(id))
 	}
 	return err
 }

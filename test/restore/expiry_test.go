@@ -1,0 +1,61 @@
+package restore
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/archive/store"
+	"tenure/internal/archive/store/storetest"
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/node/archiverestore"
+)
+
+// openExpiringSource returns an archive whose restore points and whose files under prefix are gone from the first access to one of those files on.
+func openExpiringSource(t *testing.T, directory, prefix string) *archiverestore.Source {
+	opened, err := store.Open(store.Location{URL: directory})
+	require.NoError(t, err)
+	var isPruned atomic.Bool
+	intercept := func(_ storetest.Operation, name string, execute func() error) error {
+		if strings.HasPrefix(name, prefix) || isPruned.Load() && strings.HasPrefix(name, "points/") {
+			isPruned.Store(true)
+			return store.ErrNotFound
+		}
+		return execute()
+	}
+	source, err := archiverestore.OpenSource(storetest.Interceptor{Store: opened, Intercept: intercept}, directory)
+	require.NoError(t, err)
+	return source
+}
+
+func TestPointThatExpiresDuringARestoreIsNoDamage(t *testing.T) {
+	t.Parallel()
+	original, directory := startSite(t, "registry", "copy"), t.TempDir()
+	original.putObject("registry", "small", buildBody("small", 100))
+	original.putObject("registry", "large", buildBody("large", 1<<20))
+	original.runCommand("backup", "start", "--to", directory)
+	original.runCommand("backup", "create")
+	prefixes := []string{"runs/", "packs/"}
+	for _, prefix := range prefixes {
+		source := openExpiringSource(t, directory, prefix)
+		point, err := source.ReadPoint(source.Points[0])
+		require.NoError(t, err)
+		require.ErrorIs(t, archiverestore.NewPrefixRestore(t.Context(), original.GetAdminClient(), source, point, archiverestore.PrefixOptions{
+			Bucket: point.Map.FindBucketByName("registry"), Target: "copy", Concurrency: 1,
+			Report: func(result archiverestore.Result) { assert.Fail(t, "a key has a result", "%+v", result) },
+		}).Run(t.Context()), archiverestore.ErrPointExpired, prefix)
+	}
+	original.KillAll()
+
+	restored := createReplacement(original, localcluster.Options{MetadataServers: 1, StorageServers: 2})
+	for _, prefix := range prefixes {
+		restore := archiverestore.NewClusterRestore(restored.GetAdminClient(), openExpiringSource(t, directory, prefix))
+		restore.AcceptsDamage, restore.ReportLost = true, func(_, key string, _ error) { assert.Fail(t, "an object is restored as lost", key) }
+		require.Eventually(t, func() bool { return restore.Begin(time.Time{}) == nil }, time.Minute, 100*time.Millisecond)
+		require.ErrorIs(t, restore.Run(t.Context()), archiverestore.ErrPointExpired, prefix)
+	}
+}
