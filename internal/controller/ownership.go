@@ -148,19 +148,23 @@ func (o *ownershipManager) startSeal(member clustermap.Member, reason string) {
 	}
 	logEvent("sealing a metadata server", "name", member.Name, "incarnation", incarnation, "reason", reason)
 	o.runtime.Go(func() {
-		for !o.maps.hasEnded() {
+		for startTime := o.runtime.Now(); !o.maps.hasEnded(); {
 			result, err := o.sealLog(member)
 			if err != nil {
 				logger.Warn("seal failed and will be retried", "error", err)
 				o.runtime.Sleep(o.options.getTickInterval() / 4)
 				continue
 			}
+			sealTime := o.runtime.Now()
 			o.maps.submitUntilEnd(func(draft *clustermap.Draft) {
 				draft.SealMember(incarnation, result.End, result.Checkpoints)
 				delete(o.sealing, incarnation)
 				o.lastSealedAt = draft.Version
 				o.sealCount.Add(1)
 			})
+			if !o.maps.hasEnded() {
+				logger.Info("recorded the end of a log", "incarnation", incarnation, "seal_ms", (sealTime - startTime).Milliseconds(), "map_ms", (o.runtime.Now() - sealTime).Milliseconds())
+			}
 			return
 		}
 	})

@@ -18,29 +18,33 @@ const takeoverPreparationInterval = 5 * time.Second
 type takeoverPreparer struct {
 	endpoint rpc.Endpoint
 	// preparedAt has the time of each recent preparation.
-	preparedAt map[clustermap.IncarnationID]time.Duration
+	preparedAt map[preparation]time.Duration
+}
+
+// preparation has one value for the suspicion of member, and one for its failure. The suspicion may have been a false one, with an older log and other successors.
+type preparation struct {
+	member   clustermap.IncarnationID
+	isFailed bool
 }
 
 // prepareTakeover does nothing unless snapshot suspects member, or has it as failed.
 func (p *takeoverPreparer) prepareTakeover(current *clustermap.Map, snapshot *liveness.Snapshot, member clustermap.IncarnationID) {
-	if row := snapshot.Rows[member]; !row.IsSuspected && !row.State.IsFailed() {
+	due := preparation{member: member, isFailed: snapshot.GetState(member).IsFailed()}
+	if !due.isFailed && !snapshot.Rows[member].IsSuspected {
 		return
 	}
 	now := p.endpoint.Runtime.Now()
-	maps.DeleteFunc(p.preparedAt, func(_ clustermap.IncarnationID, preparedAt time.Duration) bool {
+	maps.DeleteFunc(p.preparedAt, func(_ preparation, preparedAt time.Duration) bool {
 		return now-preparedAt > takeoverPreparationInterval
 	})
-	if _, isPrepared := p.preparedAt[member]; isPrepared {
+	if _, isPrepared := p.preparedAt[due]; isPrepared {
 		return
 	}
-	p.preparedAt[member] = now
+	p.preparedAt[due] = now
 	shards := liveness.PredictSuccessors(current, snapshot, member)
 	successors := slices.Sorted(maps.Keys(shards))
 	for _, successor := range successors {
-		suspicion := &controllerrpc.Suspicion{Member: member, Successors: successors}
-		if !snapshot.GetState(member).IsFailed() { // Otherwise the reads of filters would only delay the seal.
-			suspicion.Shards = shards[successor]
-		}
+		suspicion := &controllerrpc.Suspicion{Member: member, Successors: successors, Shards: shards[successor]}
 		peer := current.FindMember(successor).GetPeer()
 		controllerrpc.PrepareTakeover.Send(p.endpoint, peer, snapshot.Timing.GetCallTimeout(), suspicion, func(*rpc.Empty, error) {})
 	}

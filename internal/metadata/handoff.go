@@ -19,21 +19,17 @@ const (
 	slowFlushDuration = time.Second
 )
 
-// PrefetchLog starts reading the log of another incarnation, whose shards may soon be assigned to successors, and the filters of shards. It does not block.
+// PrefetchLog starts reading the log of another incarnation, whose shards may soon be assigned to successors, and then the filters of shards. It does not block.
 func (s *Server) PrefetchLog(incarnation clustermap.IncarnationID, successors []clustermap.IncarnationID, shards []clustermap.ShardID) {
-	active := s.owner.Load()
-	if active == nil {
-		return
-	}
-	s.logReader.StartPrefetch(incarnation, commitlog.ListSuccessors(s.Watcher.GetMap(), successors, active.incarnation))
-	if len(shards) > 0 {
-		s.Endpoint.Runtime.Go(func() { active.prefetchFilters(incarnation, shards) })
+	if active := s.owner.Load(); active != nil {
+		s.Endpoint.Runtime.Go(func() { active.prefetchShards(incarnation, successors, shards) })
 	}
 }
 
-// prefetchFilters ignores errors, since an opened shard loads whatever it lacks.
-func (o *owner) prefetchFilters(incarnation clustermap.IncarnationID, shards []clustermap.ShardID) {
-	checkpoints, _ := commitlog.ReadLatestCheckpoints(o.Backend, incarnation)
+// prefetchShards ignores errors, since an opened shard loads whatever it lacks. On a saturated
+// link the seal ends before the log has been read, so that no read of a filter delays either.
+func (o *owner) prefetchShards(incarnation clustermap.IncarnationID, successors []clustermap.IncarnationID, shards []clustermap.ShardID) {
+	checkpoints, _ := o.logReader.Prefetch(incarnation, shards, commitlog.ListSuccessors(o.Watcher.GetMap(), successors, o.incarnation))
 	for _, checkpoint := range checkpoints {
 		if slices.Contains(shards, checkpoint.Shard) && o.Watcher.GetMap().Shards[checkpoint.Shard].Owner == incarnation {
 			_ = o.indexStore.Prefetch(checkpoint.Shard, checkpoint.Manifest)

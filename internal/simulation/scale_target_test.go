@@ -104,12 +104,21 @@ func (f *scaleFixture) commitPaddedMap(volumeCount int) *clustermap.Map {
 
 // startCreates sends a create through the next gateway every interval, whatever the earlier ones take. Each must succeed at its first attempt.
 func (f *scaleFixture) startCreates(interval time.Duration) {
+	f.startSelectedCreates(interval, func(string) bool { return true })
+}
+
+// startSelectedCreates is startCreates for the keys that satisfy isSelected.
+func (f *scaleFixture) startSelectedCreates(interval time.Duration, isSelected func(key string) bool) {
 	gateways := f.listNodes(roleGateway)
 	f.Go(func() {
 		for index := 0; !f.isStopping; index++ {
+			key := fmt.Sprint("key-", index)
+			if !isSelected(key) {
+				continue
+			}
 			f.pendingCount++
 			f.Go(func() {
-				start, key := f.Now(), fmt.Sprint("key-", index)
+				start := f.Now()
 				body := &payload{data: []byte(key), digest: md5.Sum([]byte(key))}
 				err := f.callGateway(gateways[index%len(gateways)], time.Minute, func(gateway *role.Gateway) error {
 					_, err := gateway.Store.PutObject(body.newInput(object.Write{Name: getName(key), Conditions: object.Conditions{IfNoneMatch: "*"}}))

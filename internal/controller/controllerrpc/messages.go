@@ -123,7 +123,7 @@ type ShardLoad struct {
 type Suspicion struct {
 	Member     clustermap.IncarnationID
 	Successors []clustermap.IncarnationID
-	// Shards lists those that the recipient would get, if there is time to load their filters.
+	// Shards lists those that the recipient would get.
 	Shards []clustermap.ShardID
 }
 

@@ -103,16 +103,6 @@ func (s *ShardState) addDecision(incarnation clustermap.IncarnationID, decision 
 	}
 }
 
-// ReadLatestCheckpoints returns the checkpoints in effect at the highest batch of a log that is not sealed. They may be uncommitted, so they are only a hint.
-func ReadLatestCheckpoints(store backend.Backend, incarnation clustermap.IncarnationID) ([]clustermap.Checkpoint, error) {
-	highest, err := GetHighestSequence(store, incarnation)
-	if err != nil || highest == 0 {
-		return nil, err
-	}
-	table, err := readTable(highest, func(sequence uint64) (*batch, error) { return readBatch(store, getPartition(incarnation), sequence) })
-	return listCheckpoints(table), err
-}
-
 // readTable returns the checkpoints in effect at batch sequence.
 func readTable(sequence uint64, getBatch func(sequence uint64) (*batch, error)) ([]Checkpoint, error) {
 	carrier, err := getBatch(sequence)

@@ -63,7 +63,14 @@ type SharedReader struct {
 	readSlots *sched.Semaphore
 
 	mutex sync.Mutex
-	logs  map[clustermap.IncarnationID]map[uint64]*cachedStripe
+	logs  map[clustermap.IncarnationID]*cachedLog
+}
+
+// cachedLog holds what has been read of one log. SharedReader.mutex guards it.
+type cachedLog struct {
+	stripes map[uint64]*cachedStripe
+	// replay is the latest one that Prefetch has started, or nil.
+	replay *prefetchedReplay
 }
 
 // cachedStripe holds the batches of one stripe that have been read. lock guards them.
@@ -78,15 +85,23 @@ func newCachedStripe(runtime sched.Runtime) *cachedStripe {
 
 // NewSharedReader returns a SharedReader that answers the other successors on endpoint.
 func NewSharedReader(endpoint rpc.Endpoint, store backend.Backend) *SharedReader {
-	r := &SharedReader{endpoint: endpoint, store: store, readSlots: sched.NewSemaphore(endpoint.Runtime, readSlotCount), logs: map[clustermap.IncarnationID]map[uint64]*cachedStripe{}}
+	r := &SharedReader{endpoint: endpoint, store: store, readSlots: sched.NewSemaphore(endpoint.Runtime, readSlotCount), logs: map[clustermap.IncarnationID]*cachedLog{}}
 	readStripe.Handle(endpoint, r.readLocally)
 	return r
 }
 
-// ReadSealedLog is like the function of that name.
+// ReadSealedLog is like the function of that name. It reads nothing if Prefetch has found the same end, for the same shards.
 func (r *SharedReader) ReadSealedLog(incarnation clustermap.IncarnationID, end uint64, shards []clustermap.ShardID, successors Successors) (map[clustermap.ShardID]*ShardState, error) {
+	if states := r.waitForPrefetchedStates(incarnation, end, shards); states != nil {
+		return states, nil
+	}
+	return replayLog(r.endpoint.Runtime, r.store, incarnation, end, shards, r.newRecordReader(end, successors))
+}
+
+// newRecordReader returns a function that gets each stripe of a log through end from its reader among successors.
+func (r *SharedReader) newRecordReader(end uint64, successors Successors) func(*stripeRequest) (*stripeReply, error) {
 	hasFailed := make([]atomic.Bool, len(successors.Peers))
-	return replayLog(r.endpoint.Runtime, r.store, incarnation, end, shards, func(request *stripeRequest) (*stripeReply, error) {
+	return func(request *stripeRequest) (*stripeReply, error) {
 		// A log that ends in its first stripe is not worth a connection.
 		if index := successors.findReader(request.First); index != successors.SelfIndex && end >= stripeBatchCount && !hasFailed[index].Load() {
 			peer := successors.Peers[index]
@@ -98,37 +113,7 @@ func (r *SharedReader) ReadSealedLog(incarnation clustermap.IncarnationID, end u
 			}
 		}
 		return r.readLocally(request)
-	})
-}
-
-// StartPrefetch reads this process's stripes of what a replay of incarnation's log would need now. It does not block.
-func (r *SharedReader) StartPrefetch(incarnation clustermap.IncarnationID, successors Successors) {
-	for index, peer := range successors.Peers {
-		if index != successors.SelfIndex { // An empty request opens the connection.
-			readStripe.Send(r.endpoint, peer, stripeTimeout, &stripeRequest{First: 1}, func(*stripeReply, error) {})
-		}
 	}
-	r.endpoint.Runtime.Go(func() { _ = r.prefetchStripes(incarnation, successors) }) // ReadSealedLog reads whatever is missing.
-}
-
-func (r *SharedReader) prefetchStripes(incarnation clustermap.IncarnationID, successors Successors) error {
-	highest, err := GetHighestSequence(r.store, incarnation)
-	if err != nil || highest == 0 {
-		return err
-	}
-	last, err := readBatch(r.store, getPartition(incarnation), highest)
-	if err != nil {
-		return err
-	}
-	// The highest batches may follow a gap.
-	requests := slices.DeleteFunc(listStripes(Range{incarnation, last.ReplayStart, last.Committed}, nil), func(request stripeRequest) bool {
-		return successors.findReader(request.First) != successors.SelfIndex
-	})
-	slices.Reverse(requests)
-	return sched.RunParallel(r.endpoint.Runtime, len(requests), readSlotCount, func(index int) error {
-		_, err := r.readLocally(&requests[index])
-		return err
-	})
 }
 
 func (r *SharedReader) readLocally(request *stripeRequest) (*stripeReply, error) {
@@ -146,15 +131,14 @@ type loopRuntime struct{ sched.Runtime }
 
 func (r loopRuntime) Go(task func()) { r.GoOnLoop(task) }
 
-func (r *SharedReader) getStripe(incarnation clustermap.IncarnationID, number uint64) *cachedStripe {
-	runtime := r.endpoint.Runtime
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.logs[incarnation] == nil {
-		if len(r.logs) >= maxCachedLogCount {
-			return newCachedStripe(runtime)
-		}
-		r.logs[incarnation] = map[uint64]*cachedStripe{}
+// getLog requires r.mutex. Beyond maxCachedLogCount, its result is not retained.
+func (r *SharedReader) getLog(incarnation clustermap.IncarnationID) *cachedLog {
+	cached, runtime := r.logs[incarnation], r.endpoint.Runtime
+	if cached != nil {
+		return cached
+	}
+	if cached = (&cachedLog{stripes: map[uint64]*cachedStripe{}}); len(r.logs) < maxCachedLogCount {
+		r.logs[incarnation] = cached
 		runtime.Go(func() {
 			runtime.Sleep(cacheRetention)
 			r.mutex.Lock()
@@ -162,10 +146,17 @@ func (r *SharedReader) getStripe(incarnation clustermap.IncarnationID, number ui
 			delete(r.logs, incarnation)
 		})
 	}
-	if r.logs[incarnation][number] == nil {
-		r.logs[incarnation][number] = newCachedStripe(runtime)
+	return cached
+}
+
+func (r *SharedReader) getStripe(incarnation clustermap.IncarnationID, number uint64) *cachedStripe {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	stripes := r.getLog(incarnation).stripes
+	if stripes[number] == nil {
+		stripes[number] = newCachedStripe(r.endpoint.Runtime)
 	}
-	return r.logs[incarnation][number]
+	return stripes[number]
 }
 
 // readRecords answers request, and reads from store the batches that the stripe lacks.
