@@ -67,7 +67,13 @@ func getPartition(shard clustermap.ShardID) backend.Partition {
 // Open returns the Index that manifest describes, or an empty one if manifest is
 // "". It reads only the manifest. At most one Index of a shard and epoch may be open.
 func (s *Store) Open(shard clustermap.ShardID, epoch clustermap.Version, manifest string) (*Index, error) {
-	x := &Index{
+	x, _, err := s.openManifest(shard, epoch, manifest)
+	return x, err
+}
+
+// openManifest is Open, and also returns the content of manifest, or nil if that is "".
+func (s *Store) openManifest(shard clustermap.ShardID, epoch clustermap.Version, manifest string) (x *Index, record *manifestRecord, err error) {
+	x = &Index{
 		store:         s,
 		partition:     getPartition(shard),
 		epoch:         epoch,
@@ -80,9 +86,8 @@ func (s *Store) Open(shard clustermap.ShardID, epoch clustermap.Version, manifes
 		inventory:     inventory{nonce: s.runtime.Random(), valueCounts: map[string]uint32{}},
 	}
 	if manifest != "" {
-		record, err := x.readManifest(manifest)
-		if err != nil {
-			return nil, fmt.Errorf("open index of shard=%d epoch=%d manifest=%q: %w", shard, epoch, manifest, err)
+		if record, err = x.loadManifest(shard, manifest); err != nil {
+			return nil, nil, fmt.Errorf("open index of shard=%d epoch=%d manifest=%q: %w", shard, epoch, manifest, err)
 		}
 		x.inventory.valueCounts[manifest], x.state.journal = 1, x.openJournal(&record.Journal)
 		for _, description := range record.Runs {
@@ -93,7 +98,7 @@ func (s *Store) Open(shard clustermap.ShardID, epoch clustermap.Version, manifes
 	s.adoptPrefetched(shard, x.state.runs)
 	x.state.filters = collectFilters(x.state.runs)
 	x.inventory.manifests = []manifestReference{newManifestReference(manifest, x.state)}
-	return x, nil
+	return x, record, nil
 }
 
 // Close stops flushes and merges, and starts no deletion afterwards (R14). It

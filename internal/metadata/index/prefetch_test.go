@@ -6,6 +6,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestOpenOfAPrefetchedManifestCallsNoBackend(t *testing.T) {
+	stored := newHookedBackend()
+	former := openIndex(t, stored, 1, "")
+	flushRange(t, former, 0, 500, "old", KindSet, 0)
+	manifest, store := commitManifest(t, former), newTestStore(stored, getTinyOptions())
+	require.NoError(t, store.Prefetch(0, manifest))
+	callCount := stored.callCount.Load()
+	x, err := store.Open(0, 2, manifest)
+	require.NoError(t, err)
+	require.Equal(t, callCount, stored.callCount.Load())
+	require.Equal(t, readContents(t, former), readContents(t, x))
+}
+
 func TestOpenReadsOnlyTheSummariesThatAPrefetchLacks(t *testing.T) {
 	stored := newHookedBackend()
 	former := openIndex(t, stored, 1, "")

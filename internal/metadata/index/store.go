@@ -132,7 +132,7 @@ type Store struct {
 	// spaceClaims holds the merges that have run while space was low, until their space is free again.
 	spaceClaims map[*Index]*spaceClaim
 	// prefetched holds the indexes of Prefetch.
-	prefetched map[clustermap.ShardID]*Index
+	prefetched map[clustermap.ShardID]*prefetchedIndex
 
 	counters struct {
 		flushCount, flushedBytes, mergeCount, mergedBytes    atomic.Int64
@@ -150,7 +150,7 @@ func NewStore(runtime sched.Runtime, store backend.Backend, options Options, log
 		cache:         newCache(options.CacheBytes),
 		merging:       map[*Index]struct{}{},
 		spaceClaims:   map[*Index]*spaceClaim{},
-		prefetched:    map[clustermap.ShardID]*Index{},
+		prefetched:    map[clustermap.ShardID]*prefetchedIndex{},
 		mergeSlots:    sched.NewSemaphore(runtime, int64(options.MergeConcurrency)),
 		mergeThrottle: sched.NewThrottle(runtime, options.MergeBytesPerSecond),
 	}
