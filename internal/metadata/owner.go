@@ -102,7 +102,7 @@ func (o *owner) applyMap(current *clustermap.Map) bool {
 			held = newShard(o, clustermap.ShardID(id), assignment.Epoch)
 			o.shards[id].Store(held)
 		}
-		held.resumeParkedCalls(maxParkingTime)
+		held.expireParkedCalls()
 		// busy is read first, since an open or a release changes the state before it clears busy.
 		if held.busy.Load() {
 			continue

@@ -5,8 +5,13 @@ import (
 	"time"
 )
 
-// maxParkingTime is short, because a parked call keeps its permit at the gateway, and one that is answered does not.
-const maxParkingTime = 100 * time.Millisecond
+const (
+	// maxParkingTime is short, because a parked call keeps its permit at the gateway, and one that is answered does not.
+	maxParkingTime = 100 * time.Millisecond
+	// expectedOpenTime is the time from a shard's assignment during which calls stay parked regardless. A takeover's whole
+	// backlog arrives then, and a call that is refused twice waits for the answer to another one before its next resend.
+	expectedOpenTime = 500 * time.Millisecond
+)
 
 // parkedCalls holds the calls that arrive while their shard is being opened or released. Answering them
 // when that ends spares gateways from polling, which adds their backoff to the pause and loads the new owner.
@@ -38,6 +43,13 @@ func (c *inboundCall) parkDuringHandoff() bool {
 	}
 	c.wasParked, parked.calls = true, append(parked.calls, c)
 	return true
+}
+
+// expireParkedCalls dispatches the shard's parked calls if they have waited for too long.
+func (s *shard) expireParkedCalls() {
+	if s.owner.Endpoint.Runtime.Now()-s.assignedAt >= expectedOpenTime || s.getState() != stateOpening {
+		s.resumeParkedCalls(maxParkingTime)
+	}
 }
 
 // resumeParkedCalls dispatches all of the shard's parked calls, if the oldest has waited for minimumAge.

@@ -46,6 +46,8 @@ type shard struct {
 	owner *owner
 	id    clustermap.ShardID
 	epoch clustermap.Version
+	// assignedAt is when this owner read the map that assigned the shard.
+	assignedAt time.Duration
 	// checkpointLock keeps the shard's manifests in log order.
 	checkpointLock *sched.Semaphore
 	// busy is set while an open or a release is running.
@@ -86,8 +88,9 @@ type shard struct {
 }
 
 func newShard(owner *owner, id clustermap.ShardID, epoch clustermap.Version) *shard {
+	now := owner.Endpoint.Runtime.Now()
 	created := &shard{
-		owner: owner, id: id, epoch: epoch, flushedAt: owner.Endpoint.Runtime.Now(),
+		owner: owner, id: id, epoch: epoch, assignedAt: now, flushedAt: now,
 		checkpointLock: sched.NewSemaphore(owner.Endpoint.Runtime, 1), keyQueues: map[uint64][]submission{},
 	}
 	created.transaction.shard = created
