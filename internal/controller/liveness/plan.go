@@ -225,6 +225,6 @@ func (p *planner) findReasonToResign() string {
 // The controller's own work may then be what makes a member late, and a handover would not help.
 func (p *planner) hasOtherRecentlySlowMember(self *clustermap.Member) bool {
 	return slices.ContainsFunc(p.draft.Members, func(other clustermap.Member) bool {
-		return other.Incarnation != self.Incarnation && other.SlowCount > 0 && (other.Slow || other.SlowChangedAt.Add(time.Minute) > self.SlowChangedAt)
+		return other.Incarnation != self.Incarnation && other.SlowCount > 0 && (other.Slow || other.SlowChangedAt.Add(recentSlownessPeriod) > self.SlowChangedAt)
 	})
 }

@@ -91,6 +91,11 @@ func parseScenario(t *testing.T, data *datadriven.TestData) *scenario {
 			s.snapshot.AssignAt = now + 1
 		case "free":
 			s.current.Shards = append(s.current.Shards, make([]clustermap.Shard, s.parseInteger(argument.Vals[0]))...)
+		case "sealed":
+			sealed := clustermap.Shard{Source: clustermap.Source{Kind: clustermap.SourceLog}}
+			s.current.Shards = append(s.current.Shards, slices.Repeat([]clustermap.Shard{sealed}, s.parseInteger(argument.Vals[0]))...)
+		case "cluster-seconds":
+			s.current.ClusterTime = s.current.ClusterTime.Add(time.Duration(s.parseInteger(argument.Vals[0])) * time.Second)
 		case "takeovers":
 			for index := range s.parseInteger(argument.Vals[0]) {
 				s.current.Shards[index].Source.Incarnation = clustermap.IncarnationID(1000 + index)

@@ -2,9 +2,14 @@ package liveness
 
 import (
 	"slices"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/quorum"
 )
+
+// recentSlownessPeriod is how long after its recovery a member counts as recently slow. A host's starvation lasts about as long.
+const recentSlownessPeriod = time.Minute
 
 // listTargets returns the members over which the shards should be spread. Those on probation count only if there are no others.
 func (p *planner) listTargets() []clustermap.IncarnationID {
@@ -34,10 +39,28 @@ func (p *planner) listReceivers() []clustermap.IncarnationID {
 	return receivers
 }
 
+// selectSuccessors returns the receivers that are neither suspected nor recently slow, if those are a majority, and otherwise all.
+// Requests wait for the slowest successor, and a member that has just recovered has the fewest shards, so it would get the most.
+func (p *planner) selectSuccessors(receivers []clustermap.IncarnationID) []clustermap.IncarnationID {
+	timely := slices.DeleteFunc(slices.Clone(receivers), func(incarnation clustermap.IncarnationID) bool {
+		member := p.draft.FindMember(incarnation)
+		return p.Rows[incarnation].IsSuspected || member.SlowCount > 0 && p.draft.ClusterTime < member.SlowChangedAt.Add(recentSlownessPeriod)
+	})
+	if (quorum.Tally{Count: len(timely), Total: len(receivers)}).IsMajority() {
+		return timely
+	}
+	return receivers
+}
+
 func (p *planner) planShards() {
 	shardCounts := p.draft.CountShards()
 	if slices.ContainsFunc(p.draft.Shards, func(shard clustermap.Shard) bool { return shard.Owner == 0 }) {
 		receivers := p.listReceivers()
+		if slices.ContainsFunc(p.draft.Shards, func(shard clustermap.Shard) bool {
+			return shard.Owner == 0 && shard.Source.Kind == clustermap.SourceLog
+		}) {
+			receivers = p.selectSuccessors(receivers)
+		}
 		p.addTransition(Transition{Kind: AssignShards, Targets: receivers})
 	}
 	if len(p.sealed) > 0 {
@@ -54,7 +77,7 @@ func PredictSuccessors(current *clustermap.Map, snapshot *Snapshot, suspect clus
 	successors := map[clustermap.IncarnationID][]clustermap.ShardID{}
 	p := &planner{Snapshot: snapshot, draft: clustermap.NewDraft(current)}
 	p.draft.SealMember(suspect, 0, nil)
-	p.draft.AssignShards(slices.DeleteFunc(p.listTargets(), func(member clustermap.IncarnationID) bool { return snapshot.Rows[member].IsSuspected }))
+	p.draft.AssignShards(p.selectSuccessors(p.listTargets()))
 	for id, shard := range p.draft.Shards {
 		if shard.Owner != 0 && current.Shards[id].Owner == suspect {
 			successors[shard.Owner] = append(successors[shard.Owner], clustermap.ShardID(id))
