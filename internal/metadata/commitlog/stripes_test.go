@@ -23,6 +23,8 @@ type successorSet struct {
 	readers   []*SharedReader
 	peers     []rpc.Peer
 	getCount  int
+	// recordCount is the number of records of each shard.
+	recordCount int
 }
 
 func runSuccessors(t *testing.T, test func(*successorSet)) {
@@ -38,15 +40,21 @@ func runSuccessors(t *testing.T, test func(*successorSet)) {
 			set.processes, set.peers = append(set.processes, process), append(set.peers, simulator.GetDefaultPeer(process.GetName()))
 			set.readers = append(set.readers, NewSharedReader(process.GetEndpoint(), store))
 		}
-		for number := range longLogBatchCount {
-			for shard := range clustermap.ShardID(successorCount) {
-				_, err := f.log.Append(shard, fmt.Append(nil, shard, number), func(error) {})
-				require.NoError(t, err)
-			}
-			f.Sleep(10 * time.Millisecond)
+		for range longLogBatchCount {
+			set.appendRecords()
 		}
 		test(set)
 	})
+}
+
+// appendRecords adds a batch with the next record of each shard.
+func (s *successorSet) appendRecords() {
+	for shard := range clustermap.ShardID(successorCount) {
+		_, err := s.log.Append(shard, fmt.Append(nil, shard, s.recordCount), func(error) {})
+		require.NoError(s.t, err)
+	}
+	s.recordCount++
+	s.Sleep(10 * time.Millisecond)
 }
 
 // requireReplay seals the log, and requires that each of the first count successors reads all records of its shard.
@@ -60,7 +68,7 @@ func (s *successorSet) requireReplay(count int) {
 			return err
 		}
 		var expected [][]byte
-		for number := range longLogBatchCount {
+		for number := range s.recordCount {
 			expected = append(expected, fmt.Append(nil, shard, number))
 		}
 		require.Equal(s.t, expected, states[shard].Segments[0].Payloads)
@@ -75,13 +83,39 @@ func TestSuccessorsTogetherReadEachBatchOnce(t *testing.T) {
 	})
 }
 
-func TestPrefetchLeavesFewReadsAfterTheSeal(t *testing.T) {
+// prefetchShards has each successor prefetch the shard whose ID is shardOffset above its own.
+func (s *successorSet) prefetchShards(shardOffset int) {
+	require.NoError(s.t, sched.RunParallel(s.process, successorCount, successorCount, func(index int) error {
+		shards := []clustermap.ShardID{clustermap.ShardID((index + shardOffset) % successorCount)}
+		checkpoints, err := s.readers[index].Prefetch(testIncarnation, shards, Successors{s.peers, index})
+		require.Len(s.t, checkpoints, successorCount)
+		return err
+	}))
+	s.getCount = 0
+}
+
+func TestPrefetchOfOtherShardsLeavesFewReadsAfterTheSeal(t *testing.T) {
 	runSuccessors(t, func(s *successorSet) {
-		for index, reader := range s.readers {
-			reader.StartPrefetch(testIncarnation, Successors{s.peers, index})
-		}
+		s.prefetchShards(1)
+		s.requireReplay(successorCount)
+		require.Less(t, s.getCount, 5*successorCount)
+	})
+}
+
+func TestPrefetchThroughTheEndLeavesNoRead(t *testing.T) {
+	runSuccessors(t, func(s *successorSet) {
+		s.log.Stop()
 		s.Sleep(time.Second)
-		s.getCount = 0
+		s.prefetchShards(0)
+		s.requireReplay(successorCount)
+		require.Zero(t, s.getCount)
+	})
+}
+
+func TestReplayIncludesTheRecordsAfterAPrefetch(t *testing.T) {
+	runSuccessors(t, func(s *successorSet) {
+		s.prefetchShards(0)
+		s.appendRecords()
 		s.requireReplay(successorCount)
 		require.Less(t, s.getCount, 5*successorCount)
 	})
