@@ -11,6 +11,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Failure detection](failure-detection.md)
 - [One table of liveness, and a controller that is chosen by its reach](liveness.md)
 - [Sealing before the lease expires](early-seals.md)
+- [A takeover over slow links](takeover-round-trips.md)
 - [Slow owners, hot shards and the pause of a handoff](slow-owners.md)
 - [Peer health, resends and the relay](peer-health.md)
 - [Distributing the cluster map](map-distribution.md)

@@ -56,7 +56,7 @@ With 10 million objects and 12,000 requests/s on a busy machine, two runs each:
 | 2 s after each metadata server stalled for 0.3 s | 0.67, 0.71 s | 0.74, 0.79 s | 1.02, 0.94 s |
 
 On the same machine at a load average of about 200, where the p99 was 0.6 to 0.7 s before the fault, one run each had a longest request of 0.76 s and 3.6 s.
-On separate machines with 10 million entries for each owner, one owner's fault cost 3.4 to 4.9 s although its seal began after 0.5 to 0.8 s: the slowest successor needed 1.4 to 1.9 s, and the backlog 1.5 s. That is open.
+On separate machines with 10 million entries for each owner, one owner's fault cost 3.4 to 4.9 s although its seal began after 0.5 to 0.8 s: the slowest successor needed 1.4 to 1.9 s, and the backlog 1.5 s. [takeover-round-trips.md](takeover-round-trips.md) continues from there.
 
 A *paused* process after late answers still looks exactly like a starved one, and waits for its lease: its seal started after 2.1 s in two runs.
 

@@ -27,10 +27,10 @@ type preparation struct {
 	isFailed bool
 }
 
-// prepareTakeover does nothing unless snapshot suspects member, or has it as failed.
+// prepareTakeover does nothing unless snapshot suspects member, or has it as failed. A log that precedes an accepted loss is read by other means (R32).
 func (p *takeoverPreparer) prepareTakeover(current *clustermap.Map, snapshot *liveness.Snapshot, member clustermap.IncarnationID) {
 	due := preparation{member: member, isFailed: snapshot.GetState(member).IsFailed()}
-	if !due.isFailed && !snapshot.Rows[member].IsSuspected {
+	if !due.isFailed && !snapshot.Rows[member].IsSuspected || current.FindMember(member).PrecedesLoss {
 		return
 	}
 	now := p.endpoint.Runtime.Now()

@@ -19,6 +19,12 @@ import (
 
 // takeOver seals the fixture's server, and assigns its shards to a new one. It applies no report to the map.
 func (f *fixture) takeOver() {
+	f.startTakeover()
+	f.Sleep(time.Second)
+}
+
+// startTakeover is takeOver without a wait for the new server.
+func (f *fixture) startTakeover() {
 	former := f.server
 	sealed, err := commitlog.Seal(f.client, f.store, nil, former.GetReport().Incarnation)
 	require.NoError(f.t, err)
@@ -32,7 +38,22 @@ func (f *fixture) takeOver() {
 	draft.AddMember(clustermap.Node{Name: name, Address: name}, successor)
 	draft.AssignShards([]clustermap.IncarnationID{successor})
 	watcher.SetMap(&draft.Map)
-	f.Sleep(time.Second)
+}
+
+func TestCallsWaitForAnOpenOnlyWithinItsExpectedTime(t *testing.T) {
+	for openTime, expected := range map[time.Duration]metadatarpc.Status{expectedOpenTime * 4 / 5: statusOK, 2 * expectedOpenTime: metadatarpc.StatusRetry} {
+		runFixture(t, func(*Options) {}, func(f *fixture) {
+			f.requireStatus(statusOK, f.newPut(findKey(0, 0), "first"))
+			f.startTakeover()
+			held := f.holdCalls(func(call backendtest.Call) bool { return call.Method == "put" })
+			f.Sleep(10 * time.Millisecond)
+			counts := f.sendRequests(1, func(int) *metadatarpc.Request { return newLookup(findKey(0, 0)) })
+			f.Sleep(openTime)
+			held.isReleased = true
+			f.Sleep(time.Second)
+			require.Equal(t, statusCounts{expected: 1}, counts, "openTime=%v", openTime)
+		})
+	}
 }
 
 // TestSuccessorsServeWithoutAFlush replaces the owner repeatedly while the index takes no put (R10).

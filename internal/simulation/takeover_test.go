@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -17,13 +16,13 @@ import (
 // takeoverRoundTrip is the mean round trip of every link in measureTakeover. A backend call on loaded machines takes about as long.
 const takeoverRoundTrip = 50 * time.Millisecond
 
-// takeoverTimes holds the times from an owner's fault until the end of each stage.
-type takeoverTimes struct {
+// takeoverResult holds the times from an owner's fault until the end of each stage, and the longest request.
+type takeoverResult struct {
 	assigned, opened, longestRequest time.Duration
 }
 
 // measureTakeover injects a fault into an owner that has a long log and many filters, and one shard for each other member.
-func measureTakeover(t *testing.T, inject func(*simulator.Process)) (times takeoverTimes) {
+func measureTakeover(t *testing.T, inject func(*simulator.Process)) (result takeoverResult) {
 	const memberCount, createInterval = 8, 4 * time.Millisecond
 	scenario := Scenario{BackendModel: backend.ModelOrdered, BackendCount: 3, GatewayCount: 2, MetadataCount: memberCount, StorageCount: 3, Options: role.GetDefaultOptions()}
 	scenario.Options.Controller.ShardCount, scenario.Options.Metadata.Index.SegmentEntryCount = memberCount*(memberCount-1), 16
@@ -48,13 +47,13 @@ func measureTakeover(t *testing.T, inject func(*simulator.Process)) (times takeo
 			}
 			return f.Now() - faultTime
 		}
-		times.assigned = measureStage(func() bool { return f.maps.latest.FindMember(failed) == nil })
-		times.opened = measureStage(func() bool { return f.checkShardsOpened() == nil })
+		result.assigned = measureStage(func() bool { return f.maps.latest.FindMember(failed) == nil })
+		result.opened = measureStage(func() bool { return f.checkShardsOpened() == nil })
 		f.Sleep(time.Second)
 		f.stopCreates()
-		times.longestRequest = f.longestRequest
+		result.longestRequest = f.longestRequest
 	})
-	return times
+	return result
 }
 
 func TestSuccessorsServeSoonAfterTheSealOverSlowLinks(t *testing.T) {
@@ -62,8 +61,10 @@ func TestSuccessorsServeSoonAfterTheSealOverSlowLinks(t *testing.T) {
 	for name, inject := range map[string]func(*simulator.Process){"crash": (*simulator.Process).Crash, "pause": (*simulator.Process).Pause} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			times := measureTakeover(t, inject)
-			fmt.Printf("RESULT %s assigned %d open %d rest %d longest %d\n", name, times.assigned.Milliseconds(), (times.opened - times.assigned).Milliseconds(), (times.longestRequest - times.opened).Milliseconds(), times.longestRequest.Milliseconds())
+			result := measureTakeover(t, inject)
+			t.Logf("the shards were assigned after %v and open after %v, and the longest request took %v", result.assigned, result.opened, result.longestRequest)
+			// A successor reads the map in two round trips, possibly after an earlier read, and commits its checkpoint in three.
+			require.Less(t, result.opened-result.assigned, 8*takeoverRoundTrip)
 		})
 	}
 }
