@@ -26,7 +26,7 @@ type Owner interface {
 	SetReportListener(listener func())
 	// VisitShardLoads passes visit the number of requests of each shard at its epoch. It does not block.
 	VisitShardLoads(visit func(shard clustermap.ShardID, epoch clustermap.Version, requestCount uint64))
-	// PrefetchLog starts reading the log of another incarnation, whose shards may soon be assigned to successors, and then the filters of shards. It does not block.
+	// PrefetchLog starts reading the log of another incarnation, whose shards may soon be assigned to successors, and the filters of shards. It does not block.
 	PrefetchLog(incarnation clustermap.IncarnationID, successors []clustermap.IncarnationID, shards []clustermap.ShardID)
 }
 

@@ -163,7 +163,8 @@ func (o *ownershipManager) startSeal(member clustermap.Member, reason string) {
 				o.sealCount.Add(1)
 			})
 			if !o.maps.hasEnded() {
-				logger.Info("recorded the end of a log", "incarnation", incarnation, "seal_ms", (sealTime - startTime).Milliseconds(), "map_ms", (o.runtime.Now() - sealTime).Milliseconds())
+				logger.Info("recorded the end of a log", "incarnation", incarnation,
+					"seal_ms", (sealTime - startTime).Milliseconds(), "map_ms", (o.runtime.Now() - sealTime).Milliseconds())
 			}
 			return
 		}

@@ -21,7 +21,8 @@ type takeoverPreparer struct {
 	preparedAt map[preparation]time.Duration
 }
 
-// preparation has one value for the suspicion of member, and one for its failure. The suspicion may have been a false one, with an older log and other successors.
+// preparation has one value for the suspicion of member, and one for its failure.
+// The suspicion may have been a false one, with an older log and other successors.
 type preparation struct {
 	member   clustermap.IncarnationID
 	isFailed bool

@@ -19,7 +19,7 @@ const (
 	slowFlushDuration = time.Second
 )
 
-// PrefetchLog starts reading the log of another incarnation, whose shards may soon be assigned to successors, and then the filters of shards. It does not block.
+// PrefetchLog starts reading the log of another incarnation, whose shards may soon be assigned to successors, and the filters of shards. It does not block.
 func (s *Server) PrefetchLog(incarnation clustermap.IncarnationID, successors []clustermap.IncarnationID, shards []clustermap.ShardID) {
 	if active := s.owner.Load(); active != nil {
 		s.Endpoint.Runtime.Go(func() { active.prefetchShards(incarnation, successors, shards) })

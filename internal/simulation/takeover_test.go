@@ -24,7 +24,9 @@ type takeoverResult struct {
 // measureTakeover injects a fault into an owner that has a long log and many filters, and one shard for each other member.
 func measureTakeover(t *testing.T, inject func(*simulator.Process)) (result takeoverResult) {
 	const memberCount, createInterval = 8, 4 * time.Millisecond
-	scenario := Scenario{BackendModel: backend.ModelOrdered, BackendCount: 3, GatewayCount: 2, MetadataCount: memberCount, StorageCount: 3, Options: role.GetDefaultOptions()}
+	scenario := Scenario{
+		BackendModel: backend.ModelOrdered, BackendCount: 3, GatewayCount: 2, MetadataCount: memberCount, StorageCount: 3, Options: role.GetDefaultOptions(),
+	}
 	scenario.Options.Controller.ShardCount, scenario.Options.Metadata.Index.SegmentEntryCount = memberCount*(memberCount-1), 16
 	runScaleTest(t, scenario, 0, func(f *scaleFixture) {
 		before := f.maps.latest

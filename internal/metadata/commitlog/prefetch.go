@@ -73,7 +73,8 @@ func (r *SharedReader) startReplay(incarnation clustermap.IncarnationID, end uin
 }
 
 // waitForPrefetchedStates returns nil unless a prefetched replay of shards through end succeeds. The caller must not modify the states.
-func (r *SharedReader) waitForPrefetchedStates(incarnation clustermap.IncarnationID, end uint64, shards []clustermap.ShardID) map[clustermap.ShardID]*ShardState {
+func (r *SharedReader) waitForPrefetchedStates(incarnation clustermap.IncarnationID, end uint64, shards []clustermap.ShardID,
+) map[clustermap.ShardID]*ShardState {
 	r.mutex.Lock()
 	replay := r.getLog(incarnation).replay
 	r.mutex.Unlock()

@@ -85,7 +85,9 @@ func newCachedStripe(runtime sched.Runtime) *cachedStripe {
 
 // NewSharedReader returns a SharedReader that answers the other successors on endpoint.
 func NewSharedReader(endpoint rpc.Endpoint, store backend.Backend) *SharedReader {
-	r := &SharedReader{endpoint: endpoint, store: store, readSlots: sched.NewSemaphore(endpoint.Runtime, readSlotCount), logs: map[clustermap.IncarnationID]*cachedLog{}}
+	r := &SharedReader{
+		endpoint: endpoint, store: store, readSlots: sched.NewSemaphore(endpoint.Runtime, readSlotCount), logs: map[clustermap.IncarnationID]*cachedLog{},
+	}
 	readStripe.Handle(endpoint, r.readLocally)
 	return r
 }
