@@ -287,6 +287,7 @@ func (f *fixture) requireGoodCopies() {
 		require.NoError(f.t, err)
 		require.Zero(f.t, report.LostCount+report.UnreachableCount, "%+v", report.Problems)
 		for _, problem := range report.Problems {
+			require.Len(f.t, problem.Piece.Copies, clustermap.MaxReplicaCount, "%+v", problem)
 			for _, replica := range problem.Piece.Copies {
 				require.Contains(f.t, []string{admin.CopyGood, admin.CopyPending}, replica.State, "%+v", problem)
 			}
