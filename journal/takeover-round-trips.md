@@ -36,6 +36,20 @@ Each row includes those above it. The figures are means of five seeds, with the 
   A shard that takes longer to open still refuses after 100 ms, so that its calls do not hold the permits of the owner's other shards.
 - **The choice of successors.** A member that is suspected, or was slow within a minute, gets no shard of a sealed log while most others are neither. That would have avoided two of the four last successors above. It has no timing of its own.
 
+## On separate machines
+
+A later run had 200 million objects and 205,000 writes/s. Its owners were restarted with these changes, so the two builds did not alternate. Each cell has two faults, in seconds.
+
+| | `db6b71ef` | With all four changes |
+|---|---|---|
+| Kill: the last successor serves; the longest request at the median load machine | 0.92, 0.48; 1.29, 0.75 | 0.62, 0.35; 1.34, 0.51 |
+| Pause: the same | 1.06, 1.14; 1.33, 1.38 | 0.83, 0.89; 0.95, 1.04 |
+
+From its map, the last successor needed 114 to 284 ms in six faults before, and 70 to 181 ms in the four after. Its read of the log fell from 54–189 ms to none after a pause, and 11 and 58 ms after a kill, whose seal and map took only 70 and 95 ms.
+One more kill of the old build, three minutes later, had a last successor of 1,032 ms.
+
+**Most of the difference from the first run is not due to these changes:** the old build already met the targets here. No successor of the new build was as slow as the last ones above, so that case is unmeasured, and one whose starvation has only just begun is still chosen.
+
 ## What was not built
 
 - **Ranking successors by utilization.** Only one of the four stood out by it beforehand (76%, against a median of 45%). The others had 4%, 45% and 49%. It also changes between the preparation and the map, which wastes the prefetch.
