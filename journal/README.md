@@ -37,6 +37,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Lost data](lost-data.md)
 - [A restore is a new cluster](explicit-restore.md)
 - [An online backup ships entries, not volumes and logs](online-backup.md)
+- [A round of the backup ships in small steps](backup-pacing.md)
 - [Restores from an archive](archive-restores.md)
 - [Recovery is a command on stopped disks](explicit-recovery.md)
 - [One verdict on the evidence of a rollback](rollback-evidence.md)

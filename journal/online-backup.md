@@ -67,4 +67,4 @@ The peak memory of a metadata server rose by 63 MiB and then by 66 MiB in those 
 
 An earlier series with more interference had 317, 326 and 331 µs against 340, 335 and 363. One pair at 10,000 creates/s had a p99 of 11 against 28 ms, and its oldest restore point was 1.48 intervals old.
 The total stays within 10% only because batches grow with the delay, and because a write costs 300 µs at this load. At the 100 µs of a busy cluster, the same 35 µs would be a third.
-The two undisturbed pairs suggest twice the p99, against an aim of 20% more. Its cause was not found. The next step for both is to let storage servers write the packs, which saves a transfer and two copies, but needs the archive on their hosts too.
+The two undisturbed pairs suggest twice the p99, against an aim of 20% more. [Its cause](backup-pacing.md) was found later. The next step for the CPU time is to let storage servers write the packs, which saves a transfer and two copies, but needs the archive on their hosts too.
