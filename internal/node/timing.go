@@ -15,7 +15,8 @@ import (
 var timedMethods = []string{"storage.append", "storage.read", "metadata.execute", "metadata.execute_batch", "backend.put", "backend.get", "logwitness.append"}
 
 var laneNames = [rpc.LaneCount]string{
-	rpc.LaneInteractive: "interactive", rpc.LaneData: "data", rpc.LaneBackground: "background", rpc.LaneBatched: "batched", rpc.LaneLiveness: "liveness",
+	rpc.LaneInteractive: "interactive", rpc.LaneData: "data", rpc.LaneBackground: "background",
+	rpc.LaneBatched: "batched", rpc.LaneLiveness: "liveness", rpc.LaneCommit: "commit",
 }
 
 func (p *process) collectCallTimings(sample *telemetry.Sample) {

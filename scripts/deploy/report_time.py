@@ -19,7 +19,7 @@ ROLE_SERIES = {
     "gateway": ("tenure_gateway_bodies_total", "tenure_gateway_put_duration_seconds_%s"),
     "metadata": ("tenure_metadata_writes_total", 'tenure_rpc_handling_duration_seconds_%s.*method="metadata.execute_batch".*'),
     "storage": ("tenure_storage_appended_bytes_total", 'tenure_rpc_handling_duration_seconds_%s.*method="storage.append".*'),
-    "backend": ("tenure_backend_puts_total", 'tenure_rpc_handling_duration_seconds_%s.*"liveness",method="backend.put".*'),
+    "backend": ("tenure_backend_puts_total", 'tenure_rpc_handling_duration_seconds_%s.*"(commit|liveness)",method="backend.put".*'),
 }
 
 
