@@ -48,3 +48,5 @@ With bodies whose padding wasted a third of each volume and a turnover of 1,600 
 
 The first version ignored a pending repair. It ran at `8db27dc0` on 15 separate storage servers with quotas of 10 GiB, at 20,700 writes/s. The cache leveled at 79% of the space for clients, with 9 to 15 GiB free, and the p99 of each 20 s
 stayed within 59 to 111 ms. Then a server was destroyed. Its repair wrote 440 MB/s into that free space, and writes got 507 for about 15 s. Unlike before, it recovered by itself, and no request failed.
+
+With that term, [the full size](where-the-time-goes.md) lost two of 172 storage servers and took twice the load, with at least 358 GiB free, and at most 139 relocations/s.

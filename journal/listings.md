@@ -55,4 +55,4 @@ Not tried: merging groups of shards in parallel, and caching the union of a shar
 
 On 24 owners with 256 shards of about 12 runs each, 256 listings at once got 38 pages/s, where an earlier run had 410. The owners answered 142 rounds/s with 70,000 backend reads/s, and their median time for one was 1,009 ms.
 That is half of the timeout, from which an owner sends a partial page. The time in the queue counted, so a read that had waited for a second sought every run and returned one entry, which bounds the whole round.
-The queue then never drained. The partial page is now due after half of the time that remains when its read begins.
+The queue then never drained. The partial page is now due after half of the time that remains when its read begins. The next run, whose owners were not also relocating, had 250 to 280 pages/s.
