@@ -25,7 +25,7 @@ HELM_TOOLS ?= $(CURDIR)/.tools/helm
 ARCHIVE_TOOLS ?= $(CURDIR)/.tools/clients-archive
 BUILD_TOOL_PATH = $(BUILD_TOOLS)/npm/bin:$(BUILD_TOOLS)/bazel/bin:$(BUILD_TOOLS)/nix/bin:$(BUILD_TOOLS)/turbo/bin
 
-.PHONY: test-bazel-remote test-integration test-simulation test-clusters test-scenarios test-race-units test-race-clusters
+.PHONY: test-bazel-remote test-integration test-simulation test-clusters test-scenarios test-race-units test-race-simulation test-race-clusters
 .PHONY: test-chart test-known-issues test-clients test-faults simulate test-mutants release test-release test-models bench build build-race test test-race lint format generate check-generated fuzz clean help
 
 build: ## Build bin/tenure
@@ -47,10 +47,13 @@ test-clusters: ## Run the tests of real clusters, apart from the fault suite
 test-scenarios: ## Run each scenario of the fault suite once on each backend
 	go test -parallel $$(($(WORKERS) < 6 ? $(WORKERS) : 6)) -timeout 30m ./test/faults
 
-test-race: test-race-units test-race-clusters ## Run the short unit tests, and clusters under faults, with the race detector
+test-race: test-race-units test-race-simulation test-race-clusters ## Run the short unit tests, and clusters under faults, with the race detector
 
 test-race-units:
-	CGO_ENABLED=1 go test -race -short -timeout 30m ./internal/... ./clients/...
+	CGO_ENABLED=1 go test -race -short -timeout 30m $$(go list ./internal/... ./clients/... | grep -vx tenure/internal/simulation)
+
+test-race-simulation:
+	CGO_ENABLED=1 go test -race -short -timeout 30m ./internal/simulation
 
 test-race-clusters: build-race
 	GORACE=halt_on_error=1 TENURE_TEST_BINARY=$(CURDIR)/bin/race/tenure go test ./test/faults -count=1 -run TestFaults -seed-count 2 -scenarios '$(RACE_SCENARIOS)'

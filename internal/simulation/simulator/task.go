@@ -2,23 +2,20 @@ package simulator
 
 import (
 	"fmt"
-	"iter"
 	"runtime/debug"
 	"time"
 
 	"tenure/internal/platform/sched"
 )
 
-// task is a coroutine. It is reused for later functions, which saves the cost of growing a stack.
+// task is a function of a process. It is reused for later functions of the same run.
 type task struct {
 	process  *Process
 	function func()
 	// index is the task's index in process.tasks.
-	index   int
-	timeout timer
-	resume  func() (struct{}, bool)
-	stop    func()
-	yield   func(struct{}) bool
+	index     int
+	timeout   timer
+	coroutine *coroutine
 }
 
 // unwinding is the panic value that ends a task of a crashed process.
@@ -29,20 +26,16 @@ func (s *Simulator) startTask(process *Process, function func()) {
 	if last := len(s.idleTasks) - 1; last >= 0 {
 		t, s.idleTasks = s.idleTasks[last], s.idleTasks[:last]
 	} else {
-		t = &task{}
-		t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
-			t.yield = yield
-			for s.callFunction(t) && yield(struct{}{}) {
-			}
-		})
+		t = &task{coroutine: acquireCoroutine()}
+		t.coroutine.task = t
 	}
 	t.process, t.function, t.index = process, function, len(process.tasks)
 	process.tasks = append(process.tasks, t)
 	s.runnable = append(s.runnable, step{process: process, task: t})
 }
 
-// callFunction runs t.function, and reports whether t may be reused.
-func (s *Simulator) callFunction(t *task) (isReusable bool) {
+// callFunction runs t.function, and then makes t idle. The tasks of a crashed process remain for unwindTasks.
+func (s *Simulator) callFunction(t *task) {
 	process := t.process
 	defer func() {
 		if value := recover(); value != nil && !process.isCrashed {
@@ -51,7 +44,7 @@ func (s *Simulator) callFunction(t *task) (isReusable bool) {
 	}()
 	t.function()
 	if process.isCrashed {
-		return false
+		return
 	}
 	last := len(process.tasks) - 1
 	process.tasks[t.index] = process.tasks[last]
@@ -59,7 +52,6 @@ func (s *Simulator) callFunction(t *task) (isReusable bool) {
 	process.tasks = process.tasks[:last]
 	t.function = nil
 	s.idleTasks = append(s.idleTasks, t)
-	return true
 }
 
 func (s *Simulator) recordPanic(origin string, value any) {
@@ -68,7 +60,7 @@ func (s *Simulator) recordPanic(origin string, value any) {
 
 func (s *Simulator) resumeTask(t *task) {
 	s.currentTask = t
-	t.resume()
+	t.coroutine.resume()
 	s.currentTask = nil
 }
 
@@ -92,7 +84,7 @@ func (s *Simulator) suspend(t *task, timeout time.Duration) {
 }
 
 func (t *task) block() {
-	if !t.yield(struct{}{}) {
+	if t.coroutine.yield(struct{}{}); t.coroutine.task == nil {
 		panic(unwinding{})
 	}
 }
@@ -103,8 +95,8 @@ func (s *Simulator) unwindTasks(process *Process) {
 	for _, t := range process.tasks {
 		s.timers.remove(&t.timeout)
 		s.currentTask = t
-		t.stop()
-		t.function = nil
+		t.coroutine.release()
+		t.function, t.coroutine = nil, nil
 	}
 	s.currentTask, process.tasks = nil, nil
 }
@@ -117,7 +109,7 @@ func (s *Simulator) unwindAllTasks() {
 		s.unwindTasks(process)
 	}
 	for _, t := range s.idleTasks {
-		t.stop()
+		t.coroutine.release()
 	}
 }
 
