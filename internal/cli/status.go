@@ -19,7 +19,7 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show what fails for clients, its cause, the nodes of each role, takeovers and repair",
 		Long: `Show what fails for clients, its cause, the nodes of each role, takeovers and repair.
 
-The exit status is 1 if no controller answers, if a node has another protocol
+The exit status is 1 if no controller answers, if a node has an incompatible cluster
 version, or if the condition of --wait or --safe-to-stop does not hold.`,
 		Example: `  tenure status --wait 10m                         # follow a catch-up or repair until it ends
   tenure status --safe-to-stop storage-2 --wait 1m && systemctl restart tenure-storage@storage-2
