@@ -52,8 +52,11 @@ test-race: test-race-units test-race-simulation test-race-clusters ## Run the sh
 test-race-units:
 	CGO_ENABLED=1 go test -race -short -timeout 30m $$(go list ./internal/... ./clients/... | grep -vx tenure/internal/simulation)
 
+# Each test has its own process: with many coroutines, the race detector often stops all threads to clear its state.
 test-race-simulation:
-	CGO_ENABLED=1 go test -race -short -timeout 30m ./internal/simulation
+	CGO_ENABLED=1 go test -race -c -o bin/race/simulation.test ./internal/simulation
+	cd internal/simulation && grep -hoP '^func \KTest(?!Main\()\w+' *_test.go | \
+		GOMAXPROCS=2 xargs -P $(WORKERS) -I {} ../../bin/race/simulation.test -test.short -test.timeout 30m -test.run '^{}$$'
 
 test-race-clusters: build-race
 	GORACE=halt_on_error=1 TENURE_TEST_BINARY=$(CURDIR)/bin/race/tenure go test ./test/faults -count=1 -run TestFaults -seed-count 2 -scenarios '$(RACE_SCENARIOS)'
