@@ -137,6 +137,24 @@ The roles took 69, 35, 33 and 21 µs, and the cores were 28 to 38% idle. The dev
 
 A second run switched the owners' use of the gateways' cores, on a host that withheld a fifth of the time. It lowered the median from 47 to 30 ms, and the p99 from 208 to 142.
 
+### A comparison with equal rest
+
+`3afc8791`, `89d4b9d6` and `7f9a478` were to rotate in a Latin square on another machine, with `scripts/bench-cores` and the load generator of `3afc8791`. Nine runs on growing stores exceed the disk,
+so each run began with a new copy of its build's store of 10 million objects. **That was a mistake: the two newer builds refuse to start from a copy without `tenure restore`.** So only `7f9a478` ran, and the question stays open.
+
+Each run of 30 s began 40 s after the copy was synced. The closed loops ran within that rest, for 3 s each. No run had a failed request or a wrong answer.
+
+| `7f9a478` | Operations/s | Median, ms | p99, ms | CPU for each, µs |
+|---|---|---|---|---|
+| `publish:16000` | 16,538; 16,546; 16,462 | 7.9, 6.7, 8.1 | 20.6, 16.4, 19.6 | 201, 188, 194 |
+| `closed:8` | 2,619; 2,766; 2,633 | 2.9, 2.8, 2.9 | 5.9, 5.0, 5.9 | 867, 811, 844 |
+| `closed:32` | 7,183; 7,279; 6,772 | 4.3, 4.3, 4.6 | 7.9, 7.6, 7.9 | 368, 367, 385 |
+
+The disk wrote 311 to 320 MiB/s during `publish`, and had no slow second. These p99s are below all of the newer builds' at that rate, and the closed loops are faster than this release's 2,300 and 5,400 creates/s.
+But the machine and the rest differ, and the same build had [255 to 606 ms](figures-of-a4729481.md) in an earlier comparison. So this neither shows nor excludes a regression.
+
+To repeat it, use no copies. A filled store takes 11 to 12 GiB and each run adds about 10, so three builds need about 130 GiB. Three fills at once took 180 s.
+
 ## What stands in the way
 
 - **The disk.** The bodies are 16 of the 20 KiB, so no saving elsewhere moves the slow state by more than a fifth. 10,000 writes/s per core would need 625 MiB/s, and the disk sustains 450.
