@@ -41,3 +41,11 @@ The tests of `internal/simulation` took 575 s on 16 cores, and about 1,000 s und
 - **The cause:** a pooled `replyWaiter` or `inboundBatch` kept a pointer into a finished run, and the next run ended while it held that value. So every run kept earlier ones reachable. `releaseState` now empties a finished simulator, and a pooled batch forgets its owner.
 
 The live heap now stays below 3 GB without the simulation of 1,000 nodes.
+
+## The race detector, and the fault suite's disk
+
+With that leak fixed, the simulation still took 895 s under the race detector, which frees no coroutine that has ended. Reusing coroutines across runs halved its memory to 14 GB, but it had not finished after 630 s,
+of which the kernel had nearly half. So each test now has its own process.
+
+The fault suite has six clusters since it runs three copies too. Beside the other tests of real clusters, on a host that withheld a fifth of the time, three of them missed a limit in the same minute.
+A fourth had an outage of 15 s in a scenario that restarts every node twice. A stall of the shared disk is the likely cause, and was not proven. The suite now runs alone, which costs about ten minutes.

@@ -155,6 +155,19 @@ But the machine and the rest differ, and the same build had [255 to 606 ms](figu
 
 To repeat it, use no copies. A filled store takes 11 to 12 GiB and each run adds about 10, so three builds need about 130 GiB. Three fills at once took 180 s.
 
+A second attempt used no copies and 3 million objects, on one idle machine, in the order new, old, old, new, new, old. No request failed, and no answer was unprotected.
+
+| | `3afc8791` | `89d4b9d6` |
+|---|---|---|
+| `publish:16000`: median, ms | 7.9, 7.9, 13.9 | 10.0, 10.5, 10.1 |
+| Its p99, ms | 15.0, 14.5, 30.3 | 21.5, 26.1, 21.5 |
+| Its seconds with a slow disk | 0, 0, 23 | 0, 0, 0 |
+| Its CPU time for each operation, µs | 173, 176, 144 | 161, 163, 166 |
+| `closed:8`, creates/s | 2,489; 2,494; 2,535 | 2,008; 2,134; 2,210 |
+| `closed:32`, creates/s | 5,254; 5,742; 6,442 | 5,265; 5,909; 5,625 |
+
+Without the slow state, the changes take about 7 ms from the p99 for 7% more CPU time, and few clients are not slower. The slow state again came only in a run of the new build, so it stays open whether that provokes it.
+
 ## What stands in the way
 
 - **The disk.** The bodies are 16 of the 20 KiB, so no saving elsewhere moves the slow state by more than a fifth. 10,000 writes/s per core would need 625 MiB/s, and the disk sustains 450.
