@@ -20,7 +20,7 @@ const (
 	// Oldest is the Latest of the previous release, and at least First. Code that only speaks or writes a lower version can be deleted.
 	Oldest Version = 11
 	// Latest is the version of a new cluster, and of one whose upgrade to this release is finalized.
-	Latest Version = 11
+	Latest Version = 12
 )
 
 // Range is the versions from Min to Max.
