@@ -159,7 +159,7 @@ func printRefusals(c adminContext, rows []admin.RefusalRow) {
 
 func printProblems(c adminContext, label string, problems []admin.Problem) {
 	for _, problem := range problems {
-		c.printf("%s\t%s\n", label, problem.Message)
+		c.printf("%s\t%s [%s]\n", label, problem.Message, problem.Kind.FormatRunbook())
 	}
 }
 

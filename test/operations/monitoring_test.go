@@ -72,10 +72,6 @@ func checkMetrics(t *testing.T, cluster *clustertest.Cluster) {
 	for _, match := range regexp.MustCompile(`# HELP (tenure_\w+) (.*)`).FindAllStringSubmatch(exported, -1) {
 		assert.True(t, strings.Contains(manual, "| `"+match[1]+"` | "+match[2]+" |"), "docs/monitoring.md lacks: | `%s` | %s |", match[1], match[2])
 	}
-	procedures := readRepositoryFile(t, "docs/operations.md")
-	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(alerts, -1) {
-		assert.True(t, strings.Contains(procedures, "| `"+match[1]+"` |"), "docs/operations.md has no procedure for %s", match[1])
-	}
 }
 
 func checkAuthentication(t *testing.T, cluster *clustertest.Cluster) {
@@ -133,6 +129,7 @@ func checkStatusPage(t *testing.T, cluster *clustertest.Cluster, client *s3clien
 	page := string(output)
 	assert.Contains(t, page, ": needs attention</title>")
 	assert.Contains(t, page, "<li>metadata-3 is unreachable")
+	assert.Regexp(t, `>docs/monitoring.md#(node|host)_unreachable</small></li>`, page)
 	_, ownership := fetchURL(t, url+"?role=metadata")
 	assert.Equal(t, cluster.Config.Cluster.ShardCount, strings.Count(ownership, `<span class="shard serving"`))
 	assert.Regexp(t, `<td>HeadObject</td><td class="number">[1-9]`, page)

@@ -65,10 +65,12 @@ func TestReportsOfFailedStorageServers(t *testing.T) {
 
 	second.Kill()
 	f.requireValues("metadata", bounds{"tenure_controller_down_storage_servers": expectExactly(2), "tenure_controller_unavailable_volumes": expectBetween(1, volumeCount)})
-	f.waitForProblem(admin.KindVolumesUnavailable, first.Name, second.Name)
+	problem := f.waitForProblem(admin.KindVolumesUnavailable, first.Name, second.Name).FindProblem(admin.KindVolumesUnavailable)
+	require.Equal(t, "docs/monitoring.md#volumes_unavailable", problem.Runbook)
 	output, _ := f.RunCommand("status")
 	require.Regexp(t, `(?s)^Health +clients are affected\nClients +reads of some objects fail.*Clients +writes fail.*Cause +storage-\d and storage-\d are unreachable.*`+
 		`storage +1 of 3 +2 unreachable.*Repair .*nodes are healthy`, output)
+	require.Regexp(t, `(?m)^Clients +reads of some objects fail.* \[docs/monitoring.md#volumes_unavailable\]$`, output)
 	require.NotContains(t, output, "backend-1")
 	countStatuses := f.startRequests(1, s3client.Request{Method: http.MethodGet, Key: "key-19"})
 	f.requireIncrease("gateway", gateway, bounds{"tenure_gateway_read_retries_total": expectAtLeast(1)})

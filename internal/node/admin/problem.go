@@ -20,6 +20,9 @@ const (
 // ProblemKind identifies a problem for programs. Its values are stable, and docs/monitoring.md lists them.
 type ProblemKind string
 
+// FormatRunbook returns the page and the anchor of the kind's remedy, as a path in the repository and in the release archive.
+func (k ProblemKind) FormatRunbook() string { return "docs/monitoring.md#" + string(k) }
+
 type problemKindEntry struct {
 	kind     ProblemKind
 	category Category
@@ -80,6 +83,7 @@ var (
 type Problem struct {
 	Kind     ProblemKind `json:"kind"`
 	Category Category    `json:"category"`
+	Runbook  string      `json:"runbook"`
 	// Nodes names every node that the problem concerns, and Hosts their hosts. Message names only the first few.
 	Nodes   []string `json:"nodes"`
 	Hosts   []string `json:"hosts"`
@@ -95,7 +99,7 @@ func getKindIndex(kind ProblemKind) int {
 // addProblem adds a problem that concerns the nodes with the given names.
 func (s *Status) addProblem(kind ProblemKind, names []string, format string, arguments ...any) {
 	problem := Problem{
-		Kind: kind, Category: problemKinds[getKindIndex(kind)].category,
+		Kind: kind, Category: problemKinds[getKindIndex(kind)].category, Runbook: kind.FormatRunbook(),
 		Nodes: append([]string{}, names...), Hosts: []string{}, Message: fmt.Sprintf(format, arguments...),
 	}
 	for _, name := range names {

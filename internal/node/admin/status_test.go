@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -236,10 +237,12 @@ func TestStatusNamesAnotherProtocolVersionInPlaceOfFailures(t *testing.T) {
 	require.NotRegexp(t, `No known effect|class="(state )?good"`, renderPage(t, status, "/").Body.String())
 }
 
-func TestManualListsEveryProblemKind(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/monitoring.md")
-	require.NoError(t, err)
+func TestRunbookOfEveryProblemKindExists(t *testing.T) {
 	for _, entry := range problemKinds {
-		require.Contains(t, string(manual), "| `"+string(entry.kind)+"` | "+string(entry.category)+" |", "docs/monitoring.md lacks this kind")
+		page, anchor, _ := strings.Cut(entry.kind.FormatRunbook(), "#")
+		manual, err := os.ReadFile("../../../" + page)
+		require.NoError(t, err)
+		row := fmt.Sprintf("| <a id=%q></a>`%s` | %s |", anchor, entry.kind, entry.category)
+		require.True(t, strings.Contains(string(manual), row), "%s lacks a row that starts with: %s", page, row)
 	}
 }
