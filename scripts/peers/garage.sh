@@ -10,7 +10,7 @@ rpc_secret=$(od -An -N32 -tx1 /dev/urandom | tr -d ' \n')
 # Garage accepts only keys of this form.
 access_key=GK${rpc_secret:0:24} secret_key=$secret_key$secret_key
 
-# run_command NODE_INDEX ARGUMENT...
+# run_command SERVER_NUMBER ARGUMENT...
 run_command() { "$garage" --config "node-$1.toml" "${@:2}" 2>>logs/setup.log; }
 
 endpoints=()

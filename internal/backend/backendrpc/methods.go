@@ -31,7 +31,7 @@ var (
 	MergeDisks = rpc.NewMethod[rpc.Empty, rpc.Empty]("backend.merge_disks", rpc.LaneInteractive)
 	// WaiveWitnesses lasts until the receiving process ends.
 	WaiveWitnesses = rpc.NewMethod[WaiveRequest, rpc.Empty]("backend.waive_witnesses", rpc.LaneInteractive)
-	// CheckExclusion returns the refusal that Exclude would, and changes nothing. A server of an earlier release lacks it.
+	// CheckExclusion returns the refusal that Exclude would, and changes nothing.
 	CheckExclusion = rpc.NewMethod[ExcludeRequest, rpc.Empty]("backend.check_exclusion", rpc.LaneInteractive)
 )
 

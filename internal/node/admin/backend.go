@@ -154,10 +154,8 @@ func (c *Client) ExcludeBackendServer(name string) (peers []string, err error) {
 	}
 	// A peer that applies the exclusion takes a boot ID, which hides that its disk may be old. So none may apply it if another refuses.
 	if _, err := callExclusionPeers(s, name, func(peer rpc.Peer, request *backendrpc.ExcludeRequest) error {
-		if _, err := backendrpc.CheckExclusion.Call(c.Endpoint, peer, probeTimeout, request); !errors.Is(err, rpc.ErrUnknownMethod) {
-			return err
-		}
-		return nil
+		_, err := backendrpc.CheckExclusion.Call(c.Endpoint, peer, probeTimeout, request)
+		return err
 	}); err != nil {
 		return nil, err
 	}
