@@ -15,7 +15,6 @@ import (
 	"tenure/internal/metadata/collector"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
-	"tenure/internal/platform/sched"
 )
 
 // conversionFixture has objects in mainBucket and in neighborBucket.
@@ -236,15 +235,8 @@ func TestTwoStorageDisksAreLostAmongOtherFaults(t *testing.T) {
 			scenarios = append(scenarios, scenario)
 		}
 	}
-	results := make([]Result, len(scenarios))
-	_ = sched.RunParallel(sched.NewSystem(), len(scenarios), *workerCount, func(index int) error {
-		results[index] = Run(scenarios[index], getLogOutput())
-		return nil
-	})
 	var summary Summary
-	for index, result := range results {
-		summary.AddResult(scenarios[index], result)
-	}
+	runScenarios(&summary, scenarios)
 	require.NoError(t, summary.GetError())
 	require.Positive(t, summary.Counts["reached: two storage disks lost"], summary.String())
 }

@@ -10,7 +10,6 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/node/role"
-	"tenure/internal/platform/sched"
 )
 
 // separatePlannerMemberCount is the number of metadata servers from which the planner is not the controller.
@@ -70,15 +69,8 @@ func TestSeparatePlannerUnderFaults(t *testing.T) {
 			scenarios = append(scenarios, scenario)
 		}
 	}
-	results := make([]Result, len(scenarios))
-	_ = sched.RunParallel(sched.NewSystem(), len(scenarios), *workerCount, func(index int) error {
-		results[index] = Run(scenarios[index], getLogOutput())
-		return nil
-	})
 	var summary Summary
-	for index, result := range results {
-		summary.AddResult(scenarios[index], result)
-	}
+	runScenarios(&summary, scenarios)
 	require.NoError(t, summary.GetError())
 	for _, path := range []string{"reached: stale plan refused", "reached: fault of a separate planner"} {
 		require.Positive(t, summary.Counts[path], path)

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"tenure/internal/platform/sched"
 )
 
 // TestPartialCopiesUnderStorageFaults runs only the faults that lead to partial copies and interfere with them (R27).
@@ -42,13 +40,6 @@ func runPartialCopyScenarios(summary *Summary, seed uint64, scenarioCount int) u
 		scenario.FaultNames = []string{lateReturnName, "drain", "disk corruption", "disk errors"}
 		scenarios = append(scenarios, scenario)
 	}
-	results := make([]Result, len(scenarios))
-	_ = sched.RunParallel(sched.NewSystem(), len(scenarios), *workerCount, func(index int) error {
-		results[index] = Run(scenarios[index], getLogOutput())
-		return nil
-	})
-	for index, result := range results {
-		summary.AddResult(scenarios[index], result)
-	}
+	runScenarios(summary, scenarios)
 	return seed
 }

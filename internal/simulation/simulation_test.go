@@ -44,6 +44,18 @@ func getLogOutput() io.Writer {
 	return nil
 }
 
+// runScenarios runs -workers scenarios at a time, and adds their results to summary in the order of scenarios.
+func runScenarios(summary *Summary, scenarios []Scenario) {
+	results := make([]Result, len(scenarios))
+	_ = sched.RunParallel(sched.NewSystem(), len(scenarios), *workerCount, func(index int) error {
+		results[index] = Run(scenarios[index], getLogOutput())
+		return nil
+	})
+	for index, result := range results {
+		summary.AddResult(scenarios[index], result)
+	}
+}
+
 func TestSeeds(t *testing.T) {
 	t.Parallel()
 	var mutex sync.Mutex

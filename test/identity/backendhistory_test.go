@@ -3,7 +3,6 @@ package identity
 import (
 	"bytes"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"tenure/internal/cli/localcluster/clustertest"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
-	"tenure/internal/tools/s3client"
 )
 
 const rollbackMessage = "the backend disks were rolled back"
@@ -99,12 +97,7 @@ func TestGatewayThatStartsOnARolledBackBackendUsesNoOldMap(t *testing.T) {
 	f.ResetAdminClient()
 	f.startStopped()
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
-	var response s3client.Response
-	f.WaitForState("the restarted gateway answers", func() (bool, any) {
-		err := client.Do(t.Context(), &s3client.Request{Method: http.MethodGet, Key: "key", SingleAttempt: true}, &response)
-		return response.Status != 0, err
-	})
-	require.Equal(t, http.StatusServiceUnavailable, response.Status, "%s", response.Body)
+	f.requireFirstAnswerUnavailable(client)
 	mountCurrent()
 	f.ResetAdminClient()
 	f.StartAll()
@@ -252,11 +245,7 @@ func TestRecoveryOpensEveryShardAfterARollbackOfOneReplicaSet(t *testing.T) {
 			mountSnapshots()
 			f.ResetAdminClient()
 			f.recoverStopped()
-			f.WaitForState("the cluster is healthy", func() (bool, any) {
-				f.startStopped()
-				problems := f.GetAdminClient().ReadStatus().Problems
-				return len(problems) == 0, problems
-			})
+			f.startStoppedUntilHealthy()
 			f.keys = earlierKeys
 			f.requireTwoCopies()
 		})

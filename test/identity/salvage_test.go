@@ -77,11 +77,7 @@ func TestRecoveryKeepsTheObjectsThatPrecedeTheSnapshots(t *testing.T) {
 			mountSnapshots()
 			f.ResetAdminClient()
 			f.recoverStopped()
-			f.WaitForState("the cluster is healthy", func() (bool, any) {
-				f.startStopped()
-				problems := f.GetAdminClient().ReadStatus().Problems
-				return len(problems) == 0, problems
-			})
+			f.startStoppedUntilHealthy()
 			var failures []string
 			for _, key := range f.keys {
 				response := f.sendRequest(s3client.Request{Method: http.MethodGet, Key: key})

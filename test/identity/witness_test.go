@@ -61,6 +61,27 @@ func (f *fixture) killAndWaitForRepair(servers ...*localcluster.Process) {
 	}
 }
 
+// startStoppedUntilHealthy restarts the processes that exit, until the status has no problem.
+func (f *fixture) startStoppedUntilHealthy() {
+	f.t.Helper()
+	f.WaitForState("the cluster is healthy", func() (bool, any) {
+		f.startStopped()
+		problems := f.GetAdminClient().ReadStatus().Problems
+		return len(problems) == 0, problems
+	})
+}
+
+// requireFirstAnswerUnavailable repeats a read until the gateway of client answers, and requires the status 503.
+func (f *fixture) requireFirstAnswerUnavailable(client *s3client.Client) {
+	f.t.Helper()
+	var response s3client.Response
+	f.WaitForState("the restarted gateway answers", func() (bool, any) {
+		err := client.Do(f.t.Context(), &s3client.Request{Method: http.MethodGet, Key: "key", SingleAttempt: true}, &response)
+		return response.Status != 0, err
+	})
+	require.Equal(f.t, http.StatusServiceUnavailable, response.Status, "%s", response.Body)
+}
+
 func TestGatewayThatStartsBeforeTheWitnessesUsesNoOldMap(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{MetadataServers: 1})
@@ -73,12 +94,7 @@ func TestGatewayThatStartsBeforeTheWitnessesUsesNoOldMap(t *testing.T) {
 	f.letNodesRun(startDelay)
 	f.startStopped()
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
-	var response s3client.Response
-	f.WaitForState("the restarted gateway answers", func() (bool, any) {
-		err := client.Do(t.Context(), &s3client.Request{Method: http.MethodGet, Key: "key", SingleAttempt: true}, &response)
-		return response.Status != 0, err
-	})
-	require.Equal(t, http.StatusServiceUnavailable, response.Status, "%s", response.Body)
+	f.requireFirstAnswerUnavailable(client)
 }
 
 // The first storage server to start was down during the writes, so it confirms the snapshots.
