@@ -54,7 +54,7 @@ func (i *Iterator) Err() error { return i.err }
 func (i *Iterator) skipCurrentKey() {
 	for index := 0; index < len(i.cursors) && i.err == nil; index++ {
 		if entry := i.cursors[index].getEntry(); entry != nil && bytes.Equal(entry.Key, i.current.Key) {
-			i.err = i.cursors[index].advance()
+			i.err = i.cursors[index].advanceCursor()
 		}
 	}
 }
@@ -129,7 +129,7 @@ func (c *runCursor) descend(depth int, span Span, key []byte) error {
 		position, isFound := slices.BinarySearchFunc(element.Entries, key, func(entry Entry, key []byte) int { return bytes.Compare(entry.Key, key) })
 		if element.Level == 0 {
 			element.position = position - 1
-			return c.advance()
+			return c.advanceCursor()
 		}
 		if element.position = position; !isFound {
 			element.position = max(position-1, 0)
@@ -138,7 +138,7 @@ func (c *runCursor) descend(depth int, span Span, key []byte) error {
 	}
 }
 
-func (c *runCursor) advance() error {
+func (c *runCursor) advanceCursor() error {
 	for depth := len(c.path) - 1; depth >= 0; depth-- {
 		element := &c.path[depth]
 		if element.position+1 == len(element.Entries) {

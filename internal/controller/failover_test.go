@@ -23,17 +23,17 @@ func (c *cluster) runWithClients(action func()) time.Duration {
 func TestStoppedMemberIsReplacedBeforeItsLeaseExpires(t *testing.T) {
 	t.Parallel()
 	faults := map[string]func(*cluster, string){
-		"pause": func(c *cluster, victim string) { c.metadata[victim].Pause() },
-		"loss of its host": func(c *cluster, victim string) {
-			c.metadata[victim].LosePower()
+		"pause": func(c *cluster, faultTarget string) { c.metadata[faultTarget].Pause() },
+		"loss of its host": func(c *cluster, faultTarget string) {
+			c.metadata[faultTarget].LosePower()
 			c.storage["storage-0"].LosePower()
 		},
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
-			runForEachVictim(t, func(c *cluster, victim string) {
+			runForEachFaultTarget(t, func(c *cluster, faultTarget string) {
 				require.Less(c.t, c.runWithClients(func() {
-					injectFault(c, victim)
+					injectFault(c, faultTarget)
 					c.waitUntilBalanced(earlySealLimit, 2)
 				}), earlySealLimit)
 				require.Equal(c.t, 1, c.countSeals())
@@ -45,7 +45,7 @@ func TestStoppedMemberIsReplacedBeforeItsLeaseExpires(t *testing.T) {
 
 func TestLostHostIsReplacedBeforeItsLeaseExpiresAfterLateAnswers(t *testing.T) {
 	t.Parallel()
-	runForEachVictim(t, func(c *cluster, victim string) {
+	runForEachFaultTarget(t, func(c *cluster, faultTarget string) {
 		const delay = 300 * time.Millisecond
 		require.Less(c.t, c.runWithClients(func() {
 			for _, name := range c.listAddresses("metadata") {
@@ -54,7 +54,7 @@ func TestLostHostIsReplacedBeforeItsLeaseExpiresAfterLateAnswers(t *testing.T) {
 				c.metadata[name].Resume()
 			}
 			c.Sleep(time.Second)
-			c.metadata[victim].LosePower()
+			c.metadata[faultTarget].LosePower()
 			c.waitUntilBalanced(earlySealLimit, 2)
 		}), earlySealLimit)
 		require.Equal(c.t, 1, c.countSeals())
@@ -76,24 +76,24 @@ func TestOnlyASuddenSilenceOfOneMemberIsSealedEarly(t *testing.T) {
 		}
 	}
 	const silence, delay = 1500 * time.Millisecond, 300 * time.Millisecond
-	faults := map[string]func(c *cluster, victim, controller pausable){
-		"the member has been late before": func(c *cluster, victim, _ pausable) {
-			pause(c, delay, victim)
+	faults := map[string]func(c *cluster, faultTarget, controller pausable){
+		"the member has been late before": func(c *cluster, faultTarget, _ pausable) {
+			pause(c, delay, faultTarget)
 			c.Sleep(3 * time.Second)
-			pause(c, silence, victim)
+			pause(c, silence, faultTarget)
 		},
-		"the observer has been late before": func(c *cluster, victim, controller pausable) {
+		"the observer has been late before": func(c *cluster, faultTarget, controller pausable) {
 			pause(c, delay, controller)
 			c.Sleep(3 * time.Second)
-			pause(c, silence, victim)
+			pause(c, silence, faultTarget)
 		},
-		"the observer is starved too": func(c *cluster, victim, controller pausable) {
-			pause(c, silence, victim)
+		"the observer is starved too": func(c *cluster, faultTarget, controller pausable) {
+			pause(c, silence, faultTarget)
 			c.Sleep(delay)
 			pause(c, delay, controller)
 		},
-		"the arbiters are starved too": func(c *cluster, victim, _ pausable) {
-			pause(c, silence, victim)
+		"the arbiters are starved too": func(c *cluster, faultTarget, _ pausable) {
+			pause(c, silence, faultTarget)
 			for _, name := range c.listAddresses("storage") {
 				pause(c, 4*delay, c.storage[name])
 			}
@@ -105,9 +105,9 @@ func TestOnlyASuddenSilenceOfOneMemberIsSealedEarly(t *testing.T) {
 				}
 			}
 		},
-		"the backend is slow": func(c *cluster, victim, _ pausable) {
+		"the backend is slow": func(c *cluster, faultTarget, _ pausable) {
 			c.backend.SetCallObserver(func(call backendmodel.Call) { call.Process.Sleep(150 * time.Millisecond) })
-			pause(c, silence, victim)
+			pause(c, silence, faultTarget)
 		},
 		"its log still grows": func(c *cluster, _, _ pausable) {
 			// A longer cut would fail two probes, and the member would be sealed as unreachable.

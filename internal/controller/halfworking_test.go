@@ -30,17 +30,17 @@ func TestControllerThatAcceptsNoCallsIsReplaced(t *testing.T) {
 func TestShardsOfASealedMemberAvoidItsUnreachableSuccessor(t *testing.T) {
 	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
-		victim := c.findMember(false)
-		sealed := c.getMap().FindMemberByName(victim).Incarnation
-		c.cutLinks(victim, c.findMember(true))
+		faultTarget := c.findMember(false)
+		sealed := c.getMap().FindMemberByName(faultTarget).Incarnation
+		c.cutLinks(faultTarget, c.findMember(true))
 		c.Sleep(5 * time.Second)
-		c.metadata[victim].Crash()
-		c.startMetadata(victim)
+		c.metadata[faultTarget].Crash()
+		c.startMetadata(faultTarget)
 		c.waitForMap(partitionLimit, "the takeover", func(current *clustermap.Map) bool {
-			return current.FindMember(sealed) == nil && current.FindMemberByName(victim) != nil
+			return current.FindMember(sealed) == nil && current.FindMemberByName(faultTarget) != nil
 		})
 		for end := c.Now() + 10*time.Second; c.Now() < end; c.Sleep(50 * time.Millisecond) {
-			require.Zero(t, c.countShards(victim))
+			require.Zero(t, c.countShards(faultTarget))
 		}
 	})
 }

@@ -357,14 +357,14 @@ func TestDeadMemberIsArbitratedAtMostOnce(t *testing.T) {
 	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		const observerCount, callsPerArbitration = 2, 6
-		victim, callCount := c.findMember(false), 0
+		faultTarget, callCount := c.findMember(false), 0
 		c.backend.SetCallObserver(func(call backendmodel.Call) { call.Process.Sleep(500 * time.Millisecond) })
 		c.SetRequestObserver(func(message simulator.Message) {
 			if message.Method == rpc.MethodID(crc32.ChecksumIEEE([]byte("controller.probe_node"))) {
 				callCount++
 			}
 		})
-		c.metadata[victim].LosePower()
+		c.metadata[faultTarget].LosePower()
 		c.Sleep(partitionLimit)
 		require.LessOrEqual(t, callCount, observerCount*callsPerArbitration)
 	})

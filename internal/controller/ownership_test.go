@@ -24,7 +24,7 @@ const (
 	partitionLimit = 10 * time.Second
 )
 
-func runForEachVictim(t *testing.T, test func(c *cluster, victim string)) {
+func runForEachFaultTarget(t *testing.T, test func(c *cluster, faultTarget string)) {
 	t.Helper()
 	for _, isController := range []bool{false, true} {
 		t.Run(fmt.Sprintf("controller=%t", isController), func(t *testing.T) {
@@ -44,10 +44,10 @@ func TestNewClusterAssignsEachShardOnce(t *testing.T) {
 func TestLogThatLacksAnOpenedShardIsNotSealed(t *testing.T) {
 	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
-		victim, store := c.findMember(false), c.backend.Connect(c.observer)
-		incarnation := c.getMap().FindMemberByName(victim).Incarnation
+		faultTarget, store := c.findMember(false), c.backend.Connect(c.observer)
+		incarnation := c.getMap().FindMemberByName(faultTarget).Incarnation
 		partition := backend.Partition{Class: backend.ClassLog, Name: incarnation.String()}
-		c.metadata[victim].Pause()
+		c.metadata[faultTarget].Pause()
 		c.Sleep(100 * time.Millisecond)
 		require.NoError(t, backend.DeleteAll(store, partition, "", ""))
 		c.Sleep(2 * pauseLimit)
@@ -58,14 +58,14 @@ func TestLogThatLacksAnOpenedShardIsNotSealed(t *testing.T) {
 
 func TestCrashedMemberIsReplacedAndTakesItsShareBack(t *testing.T) {
 	t.Parallel()
-	runForEachVictim(t, func(c *cluster, victim string) {
+	runForEachFaultTarget(t, func(c *cluster, faultTarget string) {
 		require.Less(c.t, c.measureOutage(func() {
 			c.Sleep(300 * time.Millisecond)
-			c.metadata[victim].Crash()
+			c.metadata[faultTarget].Crash()
 			c.waitUntilBalanced(crashLimit, 2)
 		}), crashLimit)
 		require.Less(c.t, c.measureOutage(func() {
-			c.startMetadata(victim)
+			c.startMetadata(faultTarget)
 			c.waitUntilBalanced(time.Second, 3)
 		}), releaseLimit)
 		c.verifyWrittenObjects()
@@ -74,12 +74,12 @@ func TestCrashedMemberIsReplacedAndTakesItsShareBack(t *testing.T) {
 
 func TestPausedMemberLosesItsLeaseAndRejoins(t *testing.T) {
 	t.Parallel()
-	runForEachVictim(t, func(c *cluster, victim string) {
+	runForEachFaultTarget(t, func(c *cluster, faultTarget string) {
 		require.Less(c.t, c.measureOutage(func() {
-			c.metadata[victim].Pause()
+			c.metadata[faultTarget].Pause()
 			c.waitUntilBalanced(pauseLimit, 2)
 			c.Sleep(time.Second)
-			c.metadata[victim].Resume()
+			c.metadata[faultTarget].Resume()
 			c.waitUntilBalanced(3*time.Second, 3)
 		}), pauseLimit)
 		require.Equal(c.t, 1, c.countSeals(), "the resumed process must seal nobody")
@@ -102,9 +102,9 @@ func TestControllerAndOwnersFailTogether(t *testing.T) {
 
 func TestMemberCutOffFromBackendLosesItsShards(t *testing.T) {
 	t.Parallel()
-	runForEachVictim(t, func(c *cluster, victim string) {
+	runForEachFaultTarget(t, func(c *cluster, faultTarget string) {
 		require.Less(c.t, c.measureOutage(func() {
-			heal := c.cutLinks(victim, backendmodel.Address)
+			heal := c.cutLinks(faultTarget, backendmodel.Address)
 			c.waitUntilBalanced(pauseLimit, 2)
 			heal()
 			c.waitUntilBalanced(partitionLimit, 3)
@@ -114,9 +114,9 @@ func TestMemberCutOffFromBackendLosesItsShards(t *testing.T) {
 
 func TestMemberThatReachesOnlyTheBackendLosesItsShards(t *testing.T) {
 	t.Parallel()
-	runForEachVictim(t, func(c *cluster, victim string) {
+	runForEachFaultTarget(t, func(c *cluster, faultTarget string) {
 		require.Less(c.t, c.measureOutage(func() {
-			heal := c.cutLinks(victim, c.listAddresses("metadata", "gateway", "storage")...)
+			heal := c.cutLinks(faultTarget, c.listAddresses("metadata", "gateway", "storage")...)
 			c.waitUntilBalanced(partitionLimit, 2)
 			controller := c.findMember(true)
 			c.Sleep(10 * time.Second)
@@ -130,17 +130,17 @@ func TestMemberThatReachesOnlyTheBackendLosesItsShards(t *testing.T) {
 
 func TestMemberCutOffFromGatewaysReleasesItsShardsUntilHealed(t *testing.T) {
 	t.Parallel()
-	runForEachVictim(t, func(c *cluster, victim string) {
+	runForEachFaultTarget(t, func(c *cluster, faultTarget string) {
 		require.Less(c.t, c.measureOutage(func() {
 			for _, address := range c.listAddresses("gateway") {
-				c.BlockLink(address, victim)
+				c.BlockLink(address, faultTarget)
 			}
 			c.waitUntilBalanced(partitionLimit, 2)
 			epochs := c.getMap().Shards
 			c.Sleep(10 * time.Second)
 			require.Equal(c.t, epochs, c.getMap().Shards, "shards must not move back during the partition")
 			for _, address := range c.listAddresses("gateway") {
-				c.UnblockLink(address, victim)
+				c.UnblockLink(address, faultTarget)
 			}
 			c.waitUntilBalanced(partitionLimit, 3)
 		}), partitionLimit)
@@ -152,12 +152,12 @@ func TestSingleCutLinkMovesNothing(t *testing.T) {
 	t.Parallel()
 	for _, peer := range []string{"gateway-0", "controller"} {
 		runCluster(t, getDefaultShape(), func(c *cluster) {
-			before, victim, address := c.getMap(), c.findMember(false), peer
+			before, faultTarget, address := c.getMap(), c.findMember(false), peer
 			if peer == "controller" {
 				address = c.findMember(true)
 			}
 			require.Less(t, c.measureOutage(func() {
-				c.cutLinks(victim, address)
+				c.cutLinks(faultTarget, address)
 				c.Sleep(15 * time.Second)
 			}), pauseLimit)
 			require.Equal(t, before.Shards, c.getMap().Shards)
@@ -218,9 +218,9 @@ func TestMemberWhosePutsAloneAreSlowKeepsItsLeaseLonger(t *testing.T) {
 	t.Parallel()
 	for putDuration, expectedSealCount := range map[time.Duration]int{2500 * time.Millisecond: 0, 4 * time.Second: 1} {
 		runCluster(t, getDefaultShape(), func(c *cluster) {
-			victim, end := c.metadata[c.findMember(false)], c.Now()+putDuration
+			faultTarget, end := c.metadata[c.findMember(false)], c.Now()+putDuration
 			c.backend.SetCallObserver(func(call backendmodel.Call) {
-				if call.Process == victim.Process && call.Operation == backendmodel.OperationPut && c.Now() < end {
+				if call.Process == faultTarget.Process && call.Operation == backendmodel.OperationPut && c.Now() < end {
 					call.Process.Sleep(end - c.Now())
 				}
 			})
@@ -299,17 +299,17 @@ func TestWholeClusterRestarts(t *testing.T) {
 
 func TestOperatorDrainSurvivesRestartUntilCanceled(t *testing.T) {
 	t.Parallel()
-	runForEachVictim(t, func(c *cluster, victim string) {
+	runForEachFaultTarget(t, func(c *cluster, faultTarget string) {
 		require.ErrorIs(c.t, c.getClient().DrainServer("unknown"), controllerrpc.ErrNoSuchServer)
 		require.Less(c.t, c.measureOutage(func() {
-			require.NoError(c.t, c.getClient().DrainServer(victim))
+			require.NoError(c.t, c.getClient().DrainServer(faultTarget))
 			c.waitUntilBalanced(time.Second, 2)
-			c.metadata[victim].Crash()
-			c.startMetadata(victim)
+			c.metadata[faultTarget].Crash()
+			c.startMetadata(faultTarget)
 			c.Sleep(3 * time.Second)
-			require.True(c.t, c.getMap().FindMemberByName(victim).Draining)
-			require.Zero(c.t, c.countShards(victim))
-			require.NoError(c.t, c.getClient().CancelDrain(victim))
+			require.True(c.t, c.getMap().FindMemberByName(faultTarget).Draining)
+			require.Zero(c.t, c.countShards(faultTarget))
+			require.NoError(c.t, c.getClient().CancelDrain(faultTarget))
 			c.waitUntilBalanced(time.Second, 3)
 		}), releaseLimit)
 	})
@@ -318,18 +318,20 @@ func TestOperatorDrainSurvivesRestartUntilCanceled(t *testing.T) {
 func TestSealedLogIsDeletedAndItsIncarnationNeverRejoins(t *testing.T) {
 	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
-		victim := *c.getMap().FindMemberByName(c.findMember(false))
-		c.metadata[victim.Name].Crash()
+		faultTarget := *c.getMap().FindMemberByName(c.findMember(false))
+		c.metadata[faultTarget.Name].Crash()
 		c.waitUntilBalanced(crashLimit, 2)
 		c.waitForMap(2*c.options.MaintenanceInterval, "the sealed log remains", func(current *clustermap.Map) bool { return len(current.SealedLogs) == 0 })
-		highest, err := commitlog.GetHighestSequence(c.backend.Connect(c.observer), victim.Incarnation)
+		highest, err := commitlog.GetHighestSequence(c.backend.Connect(c.observer), faultTarget.Incarnation)
 		require.NoError(t, err)
 		require.Zero(t, highest)
 
-		late := &controllerrpc.Request{Member: &controllerrpc.MemberReport{Node: victim.Node, Report: clustermap.OwnerReport{Incarnation: victim.Incarnation}}}
+		late := &controllerrpc.Request{Member: &controllerrpc.MemberReport{
+			Node: faultTarget.Node, Report: clustermap.OwnerReport{Incarnation: faultTarget.Incarnation},
+		}}
 		_, err = controllerrpc.Execute.Call(c.observer.GetEndpoint(), simulator.GetDefaultPeer(c.findMember(true)), time.Second, late)
 		require.Error(t, err)
-		require.Nil(t, c.getMap().FindMember(victim.Incarnation))
+		require.Nil(t, c.getMap().FindMember(faultTarget.Incarnation))
 	})
 }
 

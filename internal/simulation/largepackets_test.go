@@ -38,8 +38,8 @@ func TestHostThatDropsLargePacketsLosesItsShardsAndRole(t *testing.T) {
 					c := startCluster(s, scenario, newLogger(s, getLogOutput()))
 					require.NoError(t, c.waitForFormation())
 					servers := c.listNodes(roleMetadata)
-					victim := servers[slices.IndexFunc(servers, func(n *node) bool { return n.metadata.Controller.IsLeading() == isController })]
-					inside := c.listHostAddresses(victim.getHost())
+					faultTarget := servers[slices.IndexFunc(servers, func(n *node) bool { return n.metadata.Controller.IsLeading() == isController })]
+					inside := c.listHostAddresses(faultTarget.getHost())
 					outside := slices.DeleteFunc(c.listAllAddresses(), func(address string) bool { return slices.Contains(inside, address) })
 					var restores []func()
 					if direction != "outbound" {
@@ -51,7 +51,7 @@ func TestHostThatDropsLargePacketsLosesItsShardsAndRole(t *testing.T) {
 					hasDuties := func() bool {
 						current := c.maps.latest
 						for _, member := range current.Members {
-							if member.Address == victim.getPeer().Address && (current.Controller == member.Incarnation || current.CountShards()[member.Incarnation] > 0) {
+							if member.Address == faultTarget.getPeer().Address && (current.Controller == member.Incarnation || current.CountShards()[member.Incarnation] > 0) {
 								return true
 							}
 						}

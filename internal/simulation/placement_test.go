@@ -134,10 +134,10 @@ func runRelease(t *testing.T, witnessDelay, maxLatency, maxMeanLatency time.Dura
 		}
 		f.startCreates(2 * time.Millisecond)
 		f.Sleep(time.Second)
-		victim := f.findMetadataNode(false)
+		faultTarget := f.findMetadataNode(false)
 		_, longest := f.measureLatencies(func() {
-			f.drainNode(victim)
-			f.waitUntilEmpty(victim, time.Second)
+			f.drainNode(faultTarget)
+			f.waitUntilEmpty(faultTarget, time.Second)
 			f.Sleep(200 * time.Millisecond)
 		})
 		t.Logf("longest request: %v", longest)
@@ -164,19 +164,19 @@ func runTakeoverOfALongLog(t *testing.T, stopNode func(*cluster, *node) func(), 
 		for _, n := range f.listNodes(roleBackend) {
 			f.DegradeLinks(simulator.Degradation{Source: n.name, MessageCost: 25 * time.Microsecond})
 		}
-		victim := f.findMetadataNode(false)
-		isOwnedByVictim := func(shard clustermap.ShardID) bool {
-			return f.maps.latest.Shards[shard].Owner == victim.metadata.Server.GetReport().Incarnation
+		faultTarget := f.findMetadataNode(false)
+		isOwnedByFaultTarget := func(shard clustermap.ShardID) bool {
+			return f.maps.latest.Shards[shard].Owner == faultTarget.metadata.Server.GetReport().Incarnation
 		}
 		stop := f.startLoad(2*time.Millisecond, func(sender *client) {
 			key := f.generateName(coldPrefix)
-			for !isOwnedByVictim(f.getShardID(key)) {
+			for !isOwnedByFaultTarget(f.getShardID(key)) {
 				key = f.generateName(coldPrefix)
 			}
 			f.createObject(sender, key)
 			f.keys = append(f.keys, key)
 		})
-		f.waitForCondition("the log is short", time.Minute, func() bool { return victim.metadata.Server.GetStatistics().BatchCount > 3500 })
+		f.waitForCondition("the log is short", time.Minute, func() bool { return faultTarget.metadata.Server.GetStatistics().BatchCount > 3500 })
 		stop()
 		f.startLoad(10*time.Millisecond, func(sender *client) { f.sendTimed(sender, sender.newHead(chooseOne(f.GetRandom(), f.keys...))) })
 		stoppedAt, fencedAt := f.Now(), time.Duration(0)
@@ -185,7 +185,7 @@ func runTakeoverOfALongLog(t *testing.T, stopNode func(*cluster, *node) func(), 
 				fencedAt = f.Now()
 			}
 		})
-		stopNode(f.cluster, victim)
+		stopNode(f.cluster, faultTarget)
 		_, longest := f.measureLatencies(func() { f.Sleep(5 * time.Second) })
 		t.Logf("fence after %v, longest request: %v", fencedAt-stoppedAt, longest)
 		require.Greater(t, longest, minimum)
@@ -198,10 +198,10 @@ func TestReleaseDoesNotWaitForAThrottledFlush(t *testing.T) {
 	scenario := newPlacementScenario(2, 1, 2)
 	scenario.Options.Metadata.Index.ChunkBytes, scenario.Options.Metadata.FlushInterval = 64<<10, 10*time.Second
 	runPlacementTest(t, scenario, func(f *placementFixture) {
-		victim, headers := f.findMetadataNode(false), []object.Header{{Name: "x-amz-meta-padding", Value: strings.Repeat("x", 8000)}}
-		for victim.metadata.Server.GetStatistics().LogBytes < 8<<20 {
+		faultTarget, headers := f.findMetadataNode(false), []object.Header{{Name: "x-amz-meta-padding", Value: strings.Repeat("x", 8000)}}
+		for faultTarget.metadata.Server.GetStatistics().LogBytes < 8<<20 {
 			input := f.newPayload().newInput(object.Write{Name: getName(f.generateName(coldPrefix))})
-			if input.Headers = headers; f.maps.latest.Shards[f.getShardID(input.Key)].Owner == victim.metadata.Server.GetReport().Incarnation {
+			if input.Headers = headers; f.maps.latest.Shards[f.getShardID(input.Key)].Owner == faultTarget.metadata.Server.GetReport().Incarnation {
 				require.NoError(t, f.callAnyGateway(func(gateway *role.Gateway) error {
 					_, err := gateway.Store.PutObject(input)
 					return err
@@ -210,10 +210,10 @@ func TestReleaseDoesNotWaitForAThrottledFlush(t *testing.T) {
 		}
 		isFlushing := false
 		f.ledger.SetCallObserver(func(call backendmodel.Call) {
-			isFlushing = isFlushing || call.Process == victim.process && call.Operation == backendmodel.OperationPut && call.Partition.Class == backend.ClassIndex
+			isFlushing = isFlushing || call.Process == faultTarget.process && call.Operation == backendmodel.OperationPut && call.Partition.Class == backend.ClassIndex
 		})
 		f.waitForCondition("no flush has started", 10*time.Second, func() bool { return isFlushing })
-		f.drainNode(victim)
-		t.Logf("released after %v", f.waitUntilEmpty(victim, 300*time.Millisecond))
+		f.drainNode(faultTarget)
+		t.Logf("released after %v", f.waitUntilEmpty(faultTarget, 300*time.Millisecond))
 	})
 }

@@ -32,15 +32,15 @@ func TestSlowOwnerLosesItsShardsUntilItRecovers(t *testing.T) {
 			runPlacementTest(t, newPlacementScenario(testCase.metadataCount, testCase.gatewayCount, testCase.shardCount), func(f *placementFixture) {
 				f.startCreates(20 * time.Millisecond)
 				healthyP99, _ := f.measureLatencies(func() { f.Sleep(2 * time.Second) })
-				victim, degradation := f.findMetadataNode(testCase.isController), testCase.degradation
-				degradation.Source = victim.name
+				faultTarget, degradation := f.findMetadataNode(testCase.isController), testCase.degradation
+				degradation.Source = faultTarget.name
 				restore := f.DegradeLinks(degradation)
 				var evacuationTime time.Duration
-				slowP99, longest := f.measureLatencies(func() { evacuationTime = f.waitUntilEmpty(victim, evacuationTimeout) })
+				slowP99, longest := f.measureLatencies(func() { evacuationTime = f.waitUntilEmpty(faultTarget, evacuationTimeout) })
 				f.Sleep(time.Second)
 				evacuatedP99, _ := f.measureLatencies(func() { f.requireNoMove(15 * time.Second) })
 				require.Less(t, evacuatedP99, 2*healthyP99)
-				require.False(t, victim.metadata.Controller.IsLeading())
+				require.False(t, faultTarget.metadata.Controller.IsLeading())
 				restore()
 				returnTime := f.waitUntilEven(12 * time.Second)
 				f.requireNoSeal()
@@ -90,10 +90,10 @@ func TestOneStallMovesNothing(t *testing.T) {
 // TestOwnerThatIsSlowOnlyWithShardsGetsThemBackEverMoreRarely is the worst case for flapping: every evacuation looks like a recovery.
 func TestOwnerThatIsSlowOnlyWithShardsGetsThemBackEverMoreRarely(t *testing.T) {
 	runPlacementTest(t, newPlacementScenario(3, 2, 6), func(f *placementFixture) {
-		victim := f.findMetadataNode(false)
+		faultTarget := f.findMetadataNode(false)
 		for _, minimumPeriod := range []time.Duration{10 * time.Second, 20 * time.Second, 40 * time.Second} {
-			restore := f.DegradeLinks(simulator.Degradation{Source: victim.name, Delay: slowOwnerDelay})
-			f.waitUntilEmpty(victim, evacuationTimeout)
+			restore := f.DegradeLinks(simulator.Degradation{Source: faultTarget.name, Delay: slowOwnerDelay})
+			f.waitUntilEmpty(faultTarget, evacuationTimeout)
 			restore()
 			// The period is in the map, so a new controller continues it.
 			f.crashNode(f.findMetadataNode(true))()

@@ -61,7 +61,7 @@ func (f *fixture) createCounters() map[*localcluster.Process]*counter {
 }
 
 // runCounters increments counters from racing writers while injectFault runs. No writer may see an error.
-func (f *fixture) runCounters(victim *localcluster.Process, injectFault func(key string, waitForProgress func())) {
+func (f *fixture) runCounters(faultTarget *localcluster.Process, injectFault func(key string, waitForProgress func())) {
 	counters := f.createCounters()
 	var stopped atomic.Bool
 	defer stopped.Store(true)
@@ -84,7 +84,7 @@ func (f *fixture) runCounters(victim *localcluster.Process, injectFault func(key
 		require.NoError(f.t, context.Cause(ctx))
 	}
 	waitForProgress()
-	injectFault(counters[victim].key, waitForProgress)
+	injectFault(counters[faultTarget].key, waitForProgress)
 	waitForProgress()
 	stopped.Store(true)
 	require.NoError(f.t, writers.Wait())
@@ -93,15 +93,15 @@ func (f *fixture) runCounters(victim *localcluster.Process, injectFault func(key
 	}
 }
 
-func runForOwnerAndController(t *testing.T, test func(t *testing.T, f *fixture, victim *localcluster.Process)) {
+func runForOwnerAndController(t *testing.T, test func(t *testing.T, f *fixture, faultTarget *localcluster.Process)) {
 	t.Helper()
 	for name, isController := range map[string]bool{"owner": false, "controller": true} {
 		t.Run(name, func(t *testing.T) {
 			runOnBothBackends(t, func(t *testing.T, f *fixture) {
 				controller := f.FindController()
-				for _, victim := range f.GetProcesses(config.RoleMetadata) {
-					if (victim == controller) == isController {
-						test(t, f, victim)
+				for _, faultTarget := range f.GetProcesses(config.RoleMetadata) {
+					if (faultTarget == controller) == isController {
+						test(t, f, faultTarget)
 						return
 					}
 				}
@@ -112,32 +112,32 @@ func runForOwnerAndController(t *testing.T, test func(t *testing.T, f *fixture, 
 }
 
 func TestCountersThroughKill(t *testing.T) {
-	runForOwnerAndController(t, func(t *testing.T, f *fixture, victim *localcluster.Process) {
-		f.runCounters(victim, func(key string, waitForProgress func()) {
-			victim.Kill()
+	runForOwnerAndController(t, func(t *testing.T, f *fixture, faultTarget *localcluster.Process) {
+		f.runCounters(faultTarget, func(key string, waitForProgress func()) {
+			faultTarget.Kill()
 			waitForProgress()
-			require.NotSame(t, victim, f.FindOwner(bucket, key))
-			f.Restart(victim)
+			require.NotSame(t, faultTarget, f.FindOwner(bucket, key))
+			f.Restart(faultTarget)
 			f.WaitForBalance()
 		})
 	})
 }
 
 func TestCountersThroughPause(t *testing.T) {
-	runForOwnerAndController(t, func(t *testing.T, f *fixture, victim *localcluster.Process) {
-		f.runCounters(victim, func(key string, waitForProgress func()) {
-			sendToVictim := f.connectToOwner(key)
-			require.Equal(t, metadatarpc.StatusOK, sendToVictim(&metadatarpc.Request{Lookup: &metadatarpc.Lookup{}})())
-			victim.Pause()
+	runForOwnerAndController(t, func(t *testing.T, f *fixture, faultTarget *localcluster.Process) {
+		f.runCounters(faultTarget, func(key string, waitForProgress func()) {
+			sendToFaultTarget := f.connectToOwner(key)
+			require.Equal(t, metadatarpc.StatusOK, sendToFaultTarget(&metadatarpc.Request{Lookup: &metadatarpc.Lookup{}})())
+			faultTarget.Pause()
 			waitForProgress()
-			require.NotSame(t, victim, f.FindOwner(bucket, key))
+			require.NotSame(t, faultTarget, f.FindOwner(bucket, key))
 
-			// These wait in the victim's socket, as requests from a gateway with a stale map would.
-			getReadStatus := sendToVictim(&metadatarpc.Request{Lookup: &metadatarpc.Lookup{}})
-			getWriteStatus := sendToVictim(&metadatarpc.Request{Write: &metadatarpc.Write{
+			// These wait in the fault target's socket, as requests from a gateway with a stale map would.
+			getReadStatus := sendToFaultTarget(&metadatarpc.Request{Lookup: &metadatarpc.Lookup{}})
+			getWriteStatus := sendToFaultTarget(&metadatarpc.Request{Write: &metadatarpc.Write{
 				Operation: metadatarpc.OperationPut, Conditions: object.Conditions{IfNoneMatch: "*"},
 			}})
-			victim.Resume()
+			faultTarget.Resume()
 			require.Equal(t, metadatarpc.StatusRetry, getReadStatus())
 			require.Equal(t, metadatarpc.StatusRetry, getWriteStatus())
 			f.WaitForBalance()

@@ -29,24 +29,24 @@ func (f *fixture) listReplicaSets(member *process) (sets [][]*process) {
 	return sets
 }
 
-func runRestartBesideDeadPeer(f *fixture, victim *process) {
-	members := slices.Concat(f.listReplicaSets(victim)...)
-	peers := slices.DeleteFunc(f.GetProcesses(config.RoleBackend), func(p *process) bool { return p == victim || !slices.Contains(members, p) })
-	f.killProcess(victim)
-	f.WaitUntil("every peer has excluded "+victim.Name, func() bool {
+func runRestartBesideDeadPeer(f *fixture, faultTarget *process) {
+	members := slices.Concat(f.listReplicaSets(faultTarget)...)
+	peers := slices.DeleteFunc(f.GetProcesses(config.RoleBackend), func(p *process) bool { return p == faultTarget || !slices.Contains(members, p) })
+	f.killProcess(faultTarget)
+	f.WaitUntil("every peer has excluded "+faultTarget.Name, func() bool {
 		return !slices.ContainsFunc(f.GetAdminClient().ReadStatus().Nodes, func(node admin.NodeStatus) bool {
-			return slices.Contains(peers, f.FindProcess(node.Name)) && (node.Backend == nil || !slices.Contains(node.Backend.ExcludedPeers, victim.Name))
+			return slices.Contains(peers, f.FindProcess(node.Name)) && (node.Backend == nil || !slices.Contains(node.Backend.ExcludedPeers, faultTarget.Name))
 		})
 	})
 	f.restartProcess(peers[f.random.IntN(len(peers))])
 	f.holdLoad()
-	f.restartProcess(victim)
+	f.restartProcess(faultTarget)
 }
 
-func runBackendDrainAndJoin(f *fixture, victim *process) {
+func runBackendDrainAndJoin(f *fixture, faultTarget *process) {
 	if len(f.GetProcesses(config.RoleBackend)) <= backendrpc.ReplicaCount {
 		f.skipReason = errors.New("a drain needs a fourth backend server")
 		return
 	}
-	runDrainAndJoin(f, victim)
+	runDrainAndJoin(f, faultTarget)
 }

@@ -41,16 +41,16 @@ func TestFaultsWithThreeCopies(t *testing.T) {
 }
 
 // runLossOfTwoDisks leaves two hosts, so the writes until their return get two copies.
-func runLossOfTwoDisks(f *fixture, victim *process) {
-	second := f.drawProcess(config.RoleStorage, victim)
+func runLossOfTwoDisks(f *fixture, faultTarget *process) {
+	second := f.drawProcess(config.RoleStorage, faultTarget)
 	f.WaitForMap(func(current *clustermap.Map) bool {
 		return !current.Volumes.HasVolume(func(volume clustermap.Volume) bool { return len(volume.Replicas) < clustermap.MaxReplicaCount })
 	})
-	f.wipeProcess(victim)
+	f.wipeProcess(faultTarget)
 	f.wipeProcess(second)
 	f.holdLoad()
 	f.requireSampleObjects()
-	f.restartProcess(victim)
+	f.restartProcess(faultTarget)
 	f.restartProcess(second)
 	f.requireAllCopies()
 }
@@ -71,21 +71,21 @@ func runLossOfHostAndDisk(f *fixture, processes []*process) {
 	f.requireAllCopies()
 }
 
-func runCorruptionAndLoss(f *fixture, victim *process) {
-	second := f.drawProcess(config.RoleStorage, victim)
+func runCorruptionAndLoss(f *fixture, faultTarget *process) {
+	second := f.drawProcess(config.RoleStorage, faultTarget)
 	f.requireAllCopies()
-	f.killProcess(victim)
+	f.killProcess(faultTarget)
 	f.wipeProcess(second)
-	f.corruptFiles(victim.DataDirectory, ".extent")
-	f.restartProcess(victim)
+	f.corruptFiles(faultTarget.DataDirectory, ".extent")
+	f.restartProcess(faultTarget)
 	f.holdLoad()
 	f.requireSampleObjects()
 	f.restartProcess(second)
-	f.replaceCorruptDisk(victim)
+	f.replaceCorruptDisk(faultTarget)
 }
 
 // runConversions changes the count of the verified bucket beside a bucket that keeps two copies in the same volumes.
-func runConversions(f *fixture, victim *process) {
+func runConversions(f *fixture, faultTarget *process) {
 	neighbor := f.NewClient("neighbor")
 	send := func(request *s3client.Request) {
 		var response s3client.Response
@@ -98,7 +98,7 @@ func runConversions(f *fixture, victim *process) {
 	for _, copyCount := range []string{"3", "2"} {
 		f.requireCommand("bucket", "set", bucketName, "--copies", copyCount)
 		f.holdLoad()
-		f.restartProcess(victim)
+		f.restartProcess(faultTarget)
 		f.WaitForState("every object has the copies of its bucket", func() (bool, any) {
 			status := f.GetAdminClient().ReadStatus()
 			return status.Healthy && len(status.Buckets) == 2 && status.Buckets[0].IsComplete, status.FormatProblems()

@@ -40,74 +40,76 @@ var checkMountPermission = sync.OnceValue(func() error {
 	return exec.Command("unshare", "--mount", "mkfs.ext4", "-V").Run()
 })
 
-// newDiskScenario moves the victim's data into an ext4 image for the duration of run, which gets the mount's path.
+// newDiskScenario moves the fault target's data into an ext4 image for the duration of run, which gets the mount's path.
 // The mount is in the process's own namespace, so it ends with the process even if the test is killed.
-func newDiskScenario(run func(f *fixture, victim *process, mountPath string)) func(*fixture, *process) {
-	return func(f *fixture, victim *process) {
+func newDiskScenario(run func(f *fixture, faultTarget *process, mountPath string)) func(*fixture, *process) {
+	return func(f *fixture, faultTarget *process) {
 		if err := checkMountPermission(); err != nil {
 			f.skipReason = fmt.Errorf("it needs root, a loop device and mkfs.ext4: %w", err)
 			return
 		}
-		imagePath, command := victim.DataDirectory+".image", victim.Command
-		require.NoError(f.t, victim.Terminate(clustertest.ReadyTimeout))
-		f.requireProgram("mkfs.ext4", "-q", "-m0", "-N8192", "-Elazy_itable_init,lazy_journal_init,nodiscard", "-d", victim.DataDirectory, imagePath, imageSize)
-		victim.Command = slices.Concat([]string{"unshare", "--mount", "sh", "-c", `mount -o loop,noinit_itable "$0" "$1" && shift && exec "$@"`, imagePath, victim.DataDirectory}, command)
-		f.restartProcess(victim)
+		imagePath, command := faultTarget.DataDirectory+".image", faultTarget.Command
+		require.NoError(f.t, faultTarget.Terminate(clustertest.ReadyTimeout))
+		f.requireProgram("mkfs.ext4", "-q", "-m0", "-N8192", "-Elazy_itable_init,lazy_journal_init,nodiscard", "-d", faultTarget.DataDirectory, imagePath, imageSize)
+		faultTarget.Command = slices.Concat([]string{
+			"unshare", "--mount", "sh", "-c", `mount -o loop,noinit_itable "$0" "$1" && shift && exec "$@"`, imagePath, faultTarget.DataDirectory,
+		}, command)
+		f.restartProcess(faultTarget)
 		f.WaitForHealth()
 		f.holdLoad()
 
-		f.mayExit.Store(victim, nil)
-		run(f, victim, fmt.Sprintf("/proc/%d/root%s", victim.GetPID(), victim.DataDirectory))
+		f.mayExit.Store(faultTarget, nil)
+		run(f, faultTarget, fmt.Sprintf("/proc/%d/root%s", faultTarget.GetPID(), faultTarget.DataDirectory))
 
 		// The directory under the mount is now an old disk.
-		f.killProcess(victim)
+		f.killProcess(faultTarget)
 		f.mayExit.Clear()
-		victim.Command = command
+		faultTarget.Command = command
 		require.NoError(f.t, os.Remove(imagePath))
-		f.restartProcess(victim)
+		f.restartProcess(faultTarget)
 		f.requireAllCopies()
 	}
 }
 
 // holdDiskFault is holdFault that also requires a problem of kind for a storage server. A problem with one of
 // its volumes may name the server earlier, and the advice on stops in that status must be right too.
-func (f *fixture) holdDiskFault(victim *process, kind admin.ProblemKind) {
-	if victim.Role != config.RoleStorage {
+func (f *fixture) holdDiskFault(faultTarget *process, kind admin.ProblemKind) {
+	if faultTarget.Role != config.RoleStorage {
 		f.holdFault()
 		return
 	}
 	f.holdLoad()
-	firstStatus := f.waitUntilNamed(victim.Name)
-	f.waitUntilNamedBy(victim.Name, func(status *admin.Status) bool {
+	firstStatus := f.waitUntilNamed(faultTarget.Name)
+	f.waitUntilNamedBy(faultTarget.Name, func(status *admin.Status) bool {
 		problem := status.FindProblem(kind)
-		return problem != nil && slices.Contains(problem.Nodes, victim.Name)
+		return problem != nil && slices.Contains(problem.Nodes, faultTarget.Name)
 	})
 	f.stopSafeNodes(firstStatus)
 }
 
-func runDiskFailure(f *fixture, victim *process, mountPath string) {
+func runDiskFailure(f *fixture, faultTarget *process, mountPath string) {
 	directory, err := os.Open(mountPath)
 	require.NoError(f.t, err)
 	require.NoError(f.t, unix.IoctlSetPointerInt(int(directory.Fd()), shutdownRequest, shutdownWithoutFlush))
 	require.NoError(f.t, directory.Close())
-	f.holdDiskFault(victim, admin.KindDiskFailed)
+	f.holdDiskFault(faultTarget, admin.KindDiskFailed)
 	f.requireSampleObjects()
-	f.waitForRepair(victim)
+	f.waitForRepair(faultTarget)
 }
 
 // runWriteErrors makes every file immutable, which fails writes to open files too, and leaves them readable.
-func runWriteErrors(f *fixture, victim *process, mountPath string) {
+func runWriteErrors(f *fixture, faultTarget *process, mountPath string) {
 	// The directories come first, so that the set of files is constant.
 	for _, fileType := range []string{"d", "f"} {
 		// A process that exits at its first failed write takes the mount with it.
 		_ = exec.CommandContext(f.t.Context(), "find", mountPath+"/", "-type", fileType, "-exec", "chattr", "+i", "{}", "+").Run()
 	}
-	f.holdDiskFault(victim, admin.KindDiskFailed)
+	f.holdDiskFault(faultTarget, admin.KindDiskFailed)
 	f.requireSampleObjects()
 }
 
 // runFullDisk lets another program take all space, and requires recovery once it frees the space.
-func runFullDisk(f *fixture, victim *process, mountPath string) {
+func runFullDisk(f *fixture, faultTarget *process, mountPath string) {
 	const fillerName = "lost+found/filler"
 	filler, err := os.Create(filepath.Join(mountPath, fillerName))
 	require.NoError(f.t, err)
@@ -121,11 +123,11 @@ func runFullDisk(f *fixture, victim *process, mountPath string) {
 			size /= 2
 		}
 	}
-	f.holdDiskFault(victim, admin.KindDiskFull)
+	f.holdDiskFault(faultTarget, admin.KindDiskFull)
 	f.requireSampleObjects()
 	require.NoError(f.t, filler.Close())
-	if !victim.IsRunning() {
-		f.restartProcess(victim)
+	if !faultTarget.IsRunning() {
+		f.restartProcess(faultTarget)
 	}
 	f.requireAllCopies()
 }

@@ -1,6 +1,6 @@
 // Package faults_test injects faults into clusters of real processes under load, and checks P1 to P5.
 //
-// A seed selects the backend, the copy count, the order of the scenarios, the victims and the durations. By default,
+// A seed selects the backend, the copy count, the order of the scenarios, the fault targets and the durations. By default,
 // six seeds run each scenario once on each backend with two copies, and once with three. With -seed-count, each seed runs all of them. See docs/testing.md.
 package faults_test
 
@@ -126,14 +126,14 @@ func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary, e
 
 // runScenario returns the longest request of the prober from the fault until the cluster is healthy again.
 func (f *fixture) runScenario(next scenario, verifier *verify.Verifier) time.Duration {
-	victim, description, start := next.target.drawProcess(f), next.name, time.Now()
-	if f.affectedName = ""; victim != nil {
-		description, f.affectedName = description+" ("+victim.Name+")", victim.Name
+	faultTarget, description, start := next.target.drawProcess(f), next.name, time.Now()
+	if f.affectedName = ""; faultTarget != nil {
+		description, f.affectedName = description+" ("+faultTarget.Name+")", faultTarget.Name
 	}
 	f.writeSampleObjects()
 	f.t.Logf("%s %s", start.Format("15:04:05.000"), description)
 	verifier.RecordEvent(description)
-	next.run(f, victim)
+	next.run(f, faultTarget)
 	f.requireService()
 	f.WaitForBalance()
 	f.WaitForHealth()

@@ -40,7 +40,7 @@ const (
 
 type process = localcluster.Process
 
-// fixture is a cluster behind proxies. Its random source decides every victim and duration.
+// fixture is a cluster behind proxies. Its random source decides every fault target and duration.
 type fixture struct {
 	*clustertest.Cluster
 	t       *testing.T

@@ -15,7 +15,7 @@ var otherHostTarget = target{"other host", func(f *fixture) *process {
 	return f.drawProcess(config.RoleMetadata, append(f.listProbedHostProcesses(), f.FindController())...)
 }}
 
-// The victim of a host scenario is a metadata server, and stands for its host.
+// The fault target of a host scenario is a metadata server, and stands for its host.
 func init() {
 	controllerHost := target{"controller's host", (*fixture).moveControllerFromProbedHost}
 	otherHost := otherHostTarget
@@ -58,9 +58,9 @@ func (f *fixture) moveControllerFromProbedHost() *process {
 }
 
 func newHostScenario(run func(*fixture, []*process)) func(*fixture, *process) {
-	return func(f *fixture, victim *process) {
-		f.affectedName = victim.Host
-		run(f, f.listHostProcesses(victim.Host))
+	return func(f *fixture, faultTarget *process) {
+		f.affectedName = faultTarget.Host
+		run(f, f.listHostProcesses(faultTarget.Host))
 	}
 }
 

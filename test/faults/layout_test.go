@@ -42,8 +42,8 @@ func TestTwoMetadataServersWithTLS(t *testing.T) {
 	require.NoError(t, verifier.Finish(t.Context()).GetError())
 }
 
-// runFullDiskDuringRepair replaces the victim's disk by one that its volumes do not fit on. The other servers must take the rest.
-func runFullDiskDuringRepair(f *fixture, victim *process) {
+// runFullDiskDuringRepair replaces the fault target's disk by one that its volumes do not fit on. The other servers must take the rest.
+func runFullDiskDuringRepair(f *fixture, faultTarget *process) {
 	const quotaBytes = 16 << 20
 	client, body := f.NewClient(bucketName), make([]byte, 4<<20)
 	for index := range 6 * quotaBytes / len(body) {
@@ -52,14 +52,14 @@ func runFullDiskDuringRepair(f *fixture, victim *process) {
 		require.Equal(f.t, http.StatusOK, response.Status)
 	}
 	f.WaitForHealth()
-	require.Greater(f.t, f.GetAdminClient().ReadStatus().FindNode(victim.Name).Storage.UsedBytes, int64(quotaBytes))
-	f.wipeProcess(victim)
-	f.restartWithQuota(victim, config.ByteSize(fmt.Sprint(quotaBytes>>20, "MiB")))
-	require.NoError(f.t, f.waitUntilReady(victim))
+	require.Greater(f.t, f.GetAdminClient().ReadStatus().FindNode(faultTarget.Name).Storage.UsedBytes, int64(quotaBytes))
+	f.wipeProcess(faultTarget)
+	f.restartWithQuota(faultTarget, config.ByteSize(fmt.Sprint(quotaBytes>>20, "MiB")))
+	require.NoError(f.t, f.waitUntilReady(faultTarget))
 	for start := time.Now(); f.countDegradedPieces() > 0; f.requireService() {
 		require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "some pieces have not regained their second copy")
 	}
-	f.restartWithQuota(victim, "")
-	require.NoError(f.t, f.waitUntilReady(victim))
+	f.restartWithQuota(faultTarget, "")
+	require.NoError(f.t, f.waitUntilReady(faultTarget))
 	f.requireAllCopies()
 }

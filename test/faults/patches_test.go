@@ -14,10 +14,10 @@ import (
 // The verifier sends patches in every scenario. This one adds the only fault that affects patches alone.
 func init() { addScenarios("cut from storage servers", false, runOwnerCutFromStorage, ownerTarget) }
 
-// runOwnerCutFromStorage requires that victim, which keeps its shards, still reads and writes the bodies of patched objects.
-func runOwnerCutFromStorage(f *fixture, victim *process) {
+// runOwnerCutFromStorage requires that faultTarget, which keeps its shards, still reads and writes the bodies of patched objects.
+func runOwnerCutFromStorage(f *fixture, faultTarget *process) {
 	client, key := f.NewClient(bucketName), ""
-	for index := 0; key == "" || f.FindOwner(bucketName, key) != victim; index++ {
+	for index := 0; key == "" || f.FindOwner(bucketName, key) != faultTarget; index++ {
 		key = fmt.Sprintf("patched/%d", index)
 	}
 	send := func(request *s3client.Request) string {
@@ -29,7 +29,7 @@ func runOwnerCutFromStorage(f *fixture, victim *process) {
 		return string(response.Body)
 	}
 	send(&s3client.Request{Method: http.MethodPut, Key: key, Body: []byte("[]")})
-	f.network.cutLinks([]string{victim.Name}, f.getNames(config.RoleStorage))
+	f.network.cutLinks([]string{faultTarget.Name}, f.getNames(config.RoleStorage))
 	for index := range 3 {
 		send(s3client.NewPatch(key, fmt.Appendf(nil, `[{"op":"add","path":"/-","value":%d}]`, index)))
 	}

@@ -57,27 +57,27 @@ func TestSlowOwnerLosesItsShardsAndItsLeadershipUntilItRecovers(t *testing.T) {
 	finishVerifier := startVerifier(t, f.Cluster)
 	f.probers = []*prober{f.startProber(0, probePrefix)}
 	f.WaitForBalance()
-	victim, start := f.FindController(), time.Now()
-	f.network.setDelay(victim.Name, 40*time.Millisecond)
+	faultTarget, start := f.FindController(), time.Now()
+	f.network.setDelay(faultTarget.Name, 40*time.Millisecond)
 	f.WaitForMap(func(current *clustermap.Map) bool {
-		member := current.FindMemberByName(victim.Name)
+		member := current.FindMemberByName(faultTarget.Name)
 		return member.Slow && current.CountShards()[member.Incarnation] == 0
 	})
-	t.Logf("%s had no shards %v after its delay began", victim.Name, time.Since(start))
-	status := f.waitUntilNamed(victim.Name)
+	t.Logf("%s had no shards %v after its delay began", faultTarget.Name, time.Since(start))
+	status := f.waitUntilNamed(faultTarget.Name)
 	require.NotNil(t, status.FindProblem(admin.KindOwnerSlow), status.FormatProblems())
-	require.Equal(t, []string{victim.Name}, status.FindProblem(admin.KindOwnerSlow).Nodes)
-	require.NotEqual(t, victim, f.FindController())
-	require.Contains(t, readMetrics(t, f.Cluster, f.FindController()), fmt.Sprintf("tenure_controller_slow_owner{owner=%q} 1\n", victim.Name))
+	require.Equal(t, []string{faultTarget.Name}, status.FindProblem(admin.KindOwnerSlow).Nodes)
+	require.NotEqual(t, faultTarget, f.FindController())
+	require.Contains(t, readMetrics(t, f.Cluster, f.FindController()), fmt.Sprintf("tenure_controller_slow_owner{owner=%q} 1\n", faultTarget.Name))
 	// A new controller starts without pings.
-	latePingRatio := regexp.MustCompile(fmt.Sprintf(`tenure_controller_late_ping_ratio\{owner=%q\} (1|0\.[5-9]\d*)\n`, victim.Name))
+	latePingRatio := regexp.MustCompile(fmt.Sprintf(`tenure_controller_late_ping_ratio\{owner=%q\} (1|0\.[5-9]\d*)\n`, faultTarget.Name))
 	f.WaitForMap(func(*clustermap.Map) bool {
 		return latePingRatio.MatchString(readMetrics(t, f.Cluster, f.FindController()))
 	})
 
 	f.network.restoreLinks()
 	start = time.Now()
-	f.WaitForMap(func(current *clustermap.Map) bool { return !current.FindMemberByName(victim.Name).Slow })
+	f.WaitForMap(func(current *clustermap.Map) bool { return !current.FindMemberByName(faultTarget.Name).Slow })
 	f.WaitForBalance()
 	t.Logf("it had its share again %v after the delay ended", time.Since(start))
 	require.Empty(t, f.WaitForHealth().Takeovers)

@@ -14,9 +14,9 @@ func init() {
 	addScenarios("kill during eviction", false, runKillDuringEviction, ownerTarget, controllerTarget, storageTarget)
 }
 
-// runKillDuringEviction kills victim while a cache turns over. The workload fails if an
+// runKillDuringEviction kills faultTarget while a cache turns over. The workload fails if an
 // object disappears before the minimum age, returns after it was absent, or has wrong bytes.
-func runKillDuringEviction(f *fixture, victim *process) {
+func runKillDuringEviction(f *fixture, faultTarget *process) {
 	const minimumAge, loadDuration = time.Second, 10 * time.Second
 	bucket := fmt.Sprintf("cache-%016x", f.random.Uint64())
 	client := f.NewClient(bucket)
@@ -39,6 +39,6 @@ func runKillDuringEviction(f *fixture, victim *process) {
 		cache := current.FindBucketByName(bucket)
 		return cache != nil && cache.Retention.EvictedCount > 0
 	})
-	runKill(f, victim)
+	runKill(f, faultTarget)
 	require.NoError(f.t, <-result)
 }

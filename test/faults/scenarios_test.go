@@ -23,7 +23,7 @@ const (
 	stopDelay = 200 * time.Millisecond
 )
 
-// target selects the victim of a scenario.
+// target selects the fault target of a scenario.
 type target struct {
 	name        string
 	drawProcess func(f *fixture) *process
@@ -33,7 +33,7 @@ type target struct {
 type scenario struct {
 	name   string
 	target target
-	run    func(f *fixture, victim *process)
+	run    func(f *fixture, faultTarget *process)
 	// isPlanned means that the prober must need no retry.
 	isPlanned bool
 }
@@ -89,16 +89,16 @@ func init() {
 	addScenarios("drain with a gateway cut from backend servers", false, runDrainWithGatewayCutOff, owner)
 }
 
-func runKill(f *fixture, victim *process) {
-	f.killProcess(victim)
+func runKill(f *fixture, faultTarget *process) {
+	f.killProcess(faultTarget)
 	f.holdFault()
-	f.restartProcess(victim)
+	f.restartProcess(faultTarget)
 }
 
-func runPause(f *fixture, victim *process) {
-	victim.Pause()
+func runPause(f *fixture, faultTarget *process) {
+	faultTarget.Pause()
 	f.holdFault()
-	victim.Resume()
+	faultTarget.Resume()
 }
 
 func runClusterKill(f *fixture, _ *process) {
@@ -107,26 +107,26 @@ func runClusterKill(f *fixture, _ *process) {
 	f.StartAll()
 }
 
-func runIsolation(f *fixture, victim *process) { newRoleCut(config.GetRoles()...)(f, victim) }
+func runIsolation(f *fixture, faultTarget *process) { newRoleCut(config.GetRoles()...)(f, faultTarget) }
 
-// runGatewayIsolation requires that a load balancer would remove victim.
-func runGatewayIsolation(f *fixture, victim *process) {
-	f.network.cutLinks([]string{victim.Name}, f.getNames(config.GetRoles()...))
+// runGatewayIsolation requires that a load balancer would remove faultTarget.
+func runGatewayIsolation(f *fixture, faultTarget *process) {
+	f.network.cutLinks([]string{faultTarget.Name}, f.getNames(config.GetRoles()...))
 	f.holdFault()
-	f.waitForStatus("/readyz of an isolated gateway", http.StatusServiceUnavailable, func() int { return f.getReadinessStatus(victim) })
+	f.waitForStatus("/readyz of an isolated gateway", http.StatusServiceUnavailable, func() int { return f.getReadinessStatus(faultTarget) })
 	f.network.restoreLinks()
 }
 
 func newRoleCut(roles ...config.Role) func(*fixture, *process) {
-	return func(f *fixture, victim *process) {
-		f.network.cutLinks([]string{victim.Name}, f.getNames(roles...))
+	return func(f *fixture, faultTarget *process) {
+		f.network.cutLinks([]string{faultTarget.Name}, f.getNames(roles...))
 		f.holdFault()
 		f.network.restoreLinks()
 	}
 }
 
-func runOneWayPartition(f *fixture, victim *process) {
-	senders, receivers := []string{victim.Name}, f.getNames(config.GetRoles()...)
+func runOneWayPartition(f *fixture, faultTarget *process) {
+	senders, receivers := []string{faultTarget.Name}, f.getNames(config.GetRoles()...)
 	if f.random.IntN(2) == 0 {
 		senders, receivers = receivers, senders
 	}
@@ -135,14 +135,14 @@ func runOneWayPartition(f *fixture, victim *process) {
 	f.network.restoreLinks()
 }
 
-func runGatewayCut(f *fixture, victim *process) {
-	f.network.cutLinks([]string{victim.Name}, []string{probedGateway})
+func runGatewayCut(f *fixture, faultTarget *process) {
+	f.network.cutLinks([]string{faultTarget.Name}, []string{probedGateway})
 	f.holdFault()
 	f.network.restoreLinks()
 }
 
 // runDrainWithGatewayCutOff deletes an access key and moves shards while the prober's gateway reaches no backend server.
-func runDrainWithGatewayCutOff(f *fixture, victim *process) {
+func runDrainWithGatewayCutOff(f *fixture, faultTarget *process) {
 	gateway, client := f.FindProcess(probedGateway), f.createKeyClient(bucketName, "--id", "revoked", "--read", bucketName)
 	readWithKey := func() int {
 		var response s3client.Response
@@ -154,98 +154,99 @@ func runDrainWithGatewayCutOff(f *fixture, victim *process) {
 	f.network.cutLinks([]string{probedGateway}, f.getNames(config.RoleBackend))
 	f.affectedName = probedGateway
 	f.requireCommand("key", "delete", "revoked")
-	f.requireCommand("drain", victim.Name, "--wait", clustertest.ReadyTimeout.String())
+	f.requireCommand("drain", faultTarget.Name, "--wait", clustertest.ReadyTimeout.String())
 	f.holdFault()
 	f.waitForStatus("a read with a deleted access key", http.StatusForbidden, readWithKey)
 	require.Equal(f.t, http.StatusOK, f.getReadinessStatus(gateway))
 	f.network.restoreLinks()
-	f.requireCommand("drain", victim.Name, "--cancel")
+	f.requireCommand("drain", faultTarget.Name, "--cancel")
 }
 
 // runStaleGatewayMap resumes a deposed owner while a gateway, which has no other route to the map, still routes to it.
-func runStaleGatewayMap(f *fixture, victim *process) {
-	f.network.cutLinks([]string{faultyGateway}, slices.DeleteFunc(f.getNames(config.RoleBackend, config.RoleMetadata), func(name string) bool { return name == victim.Name }))
-	victim.Pause()
+func runStaleGatewayMap(f *fixture, faultTarget *process) {
+	mapSources := slices.DeleteFunc(f.getNames(config.RoleBackend, config.RoleMetadata), func(name string) bool { return name == faultTarget.Name })
+	f.network.cutLinks([]string{faultyGateway}, mapSources)
+	faultTarget.Pause()
 	f.requireService()
-	victim.Resume()
+	faultTarget.Resume()
 	f.affectedName = faultyGateway
 	f.holdFault()
 	f.network.restoreLinks()
 }
 
-// runSecondFailure pauses victim, and kills or pauses another metadata server during the takeover.
-func runSecondFailure(f *fixture, victim *process) {
-	second := f.drawProcess(config.RoleMetadata, victim)
-	victim.Pause()
+// runSecondFailure pauses faultTarget, and kills or pauses another metadata server during the takeover.
+func runSecondFailure(f *fixture, faultTarget *process) {
+	second := f.drawProcess(config.RoleMetadata, faultTarget)
+	faultTarget.Pause()
 	f.sleepUpTo(takeoverWindow)
 	[]func(*fixture, *process){runKill, runPause}[f.random.IntN(2)](f, second)
-	victim.Resume()
+	faultTarget.Resume()
 }
 
-func runSlowServer(f *fixture, victim *process) {
-	f.network.setDelay(victim.Name, slowServerDelay)
+func runSlowServer(f *fixture, faultTarget *process) {
+	f.network.setDelay(faultTarget.Name, slowServerDelay)
 	time.Sleep(time.Second)
 	f.holdLoad()
 	f.network.restoreLinks()
 }
 
 // runWipe is also the procedure that replaces a backend server.
-func runWipe(f *fixture, victim *process) {
-	f.wipeProcess(victim)
-	f.waitUntilNamed(victim.Name)
+func runWipe(f *fixture, faultTarget *process) {
+	f.wipeProcess(faultTarget)
+	f.waitUntilNamed(faultTarget.Name)
 	f.sleepUpTo(time.Second)
-	f.restartProcess(victim)
+	f.restartProcess(faultTarget)
 	f.requireAllCopies()
 }
 
 // runRollback copies the directory of a running server, so the copy ends inside open volumes and logs.
-func runRollback(f *fixture, victim *process) {
-	snapshotPath := victim.DataDirectory + ".snapshot"
-	f.copyDirectory(victim, snapshotPath)
+func runRollback(f *fixture, faultTarget *process) {
+	snapshotPath := faultTarget.DataDirectory + ".snapshot"
+	f.copyDirectory(faultTarget, snapshotPath)
 	f.holdLoad()
-	f.wipeProcess(victim)
-	require.NoError(f.t, os.Rename(snapshotPath, victim.DataDirectory))
-	f.restartProcess(victim)
+	f.wipeProcess(faultTarget)
+	require.NoError(f.t, os.Rename(snapshotPath, faultTarget.DataDirectory))
+	f.restartProcess(faultTarget)
 	f.requireAllCopies()
 }
 
 // runStorageCorruption damages every extent. Reads repair the live records. Dead ones stay damaged until
 // the scrub, so the disk is then replaced: otherwise the next loss of a disk would be a second one.
-func runStorageCorruption(f *fixture, victim *process) {
-	f.killProcess(victim)
-	f.corruptFiles(victim.DataDirectory, ".extent")
-	f.restartProcess(victim)
+func runStorageCorruption(f *fixture, faultTarget *process) {
+	f.killProcess(faultTarget)
+	f.corruptFiles(faultTarget.DataDirectory, ".extent")
+	f.restartProcess(faultTarget)
 	f.holdLoad()
-	f.replaceCorruptDisk(victim)
+	f.replaceCorruptDisk(faultTarget)
 }
 
 // replaceCorruptDisk first requires the repair of the live records.
-func (f *fixture) replaceCorruptDisk(victim *process) {
+func (f *fixture) replaceCorruptDisk(faultTarget *process) {
 	for start := time.Now(); f.countDegradedPieces() > 0; f.WaitForHealth() {
-		require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "the corrupt records of %s were not repaired", victim.Name)
+		require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "the corrupt records of %s were not repaired", faultTarget.Name)
 	}
-	runWipe(f, victim)
+	runWipe(f, faultTarget)
 }
 
 // runBackendCorruption damages the segments and checkpoints. The server may serve or exit; then its disk is replaced.
-func runBackendCorruption(f *fixture, victim *process) {
-	f.killProcess(victim)
-	f.corruptFiles(victim.DataDirectory, ".segment", ".checkpoint")
-	f.mayExit.Store(victim, nil)
-	f.launchProcess(victim)
+func runBackendCorruption(f *fixture, faultTarget *process) {
+	f.killProcess(faultTarget)
+	f.corruptFiles(faultTarget.DataDirectory, ".segment", ".checkpoint")
+	f.mayExit.Store(faultTarget, nil)
+	f.launchProcess(faultTarget)
 	time.Sleep(time.Second)
 	f.holdLoad()
-	f.wipeProcess(victim)
+	f.wipeProcess(faultTarget)
 	f.mayExit.Clear()
-	f.restartProcess(victim)
+	f.restartProcess(faultTarget)
 }
 
-func runRepair(f *fixture, victim *process) {
-	f.wipeProcess(victim)
+func runRepair(f *fixture, faultTarget *process) {
+	f.wipeProcess(faultTarget)
 	f.requireService()
-	f.waitForRepair(victim)
+	f.waitForRepair(faultTarget)
 	f.holdFault()
-	f.restartProcess(victim)
+	f.restartProcess(faultTarget)
 }
 
 // restartWithQuota does not wait until p is ready.
@@ -256,9 +257,9 @@ func (f *fixture) restartWithQuota(p *process, quota config.ByteSize) {
 	f.launchProcess(p)
 }
 
-func runFullQuota(f *fixture, victim *process) {
+func runFullQuota(f *fixture, faultTarget *process) {
 	const objectsPerServiceCheck = 8
-	f.restartWithQuota(victim, "16MiB")
+	f.restartWithQuota(faultTarget, "16MiB")
 	client, body := f.NewClient(bucketName), make([]byte, 4<<20)
 	sendRequest := func(method string, index int, body []byte, expectedStatus int) {
 		var response s3client.Response
@@ -266,16 +267,16 @@ func runFullQuota(f *fixture, victim *process) {
 		require.Equal(f.t, expectedStatus, response.Status)
 	}
 	objectCount := 0
-	// fillQuota returns the first status in which the victim has no free space.
+	// fillQuota returns the first status in which the fault target has no free space.
 	fillQuota := func() *admin.Status {
 		for start := time.Now(); ; {
 			status := f.GetAdminClient().ReadStatus()
-			if storage := status.FindNode(victim.Name).Storage; storage != nil && storage.CapacityBytes > 0 && storage.FreeBytes <= 0 {
+			if storage := status.FindNode(faultTarget.Name).Storage; storage != nil && storage.CapacityBytes > 0 && storage.FreeBytes <= 0 {
 				return status
 			}
-			require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "%s did not fill its quota", victim.Name)
+			require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "%s did not fill its quota", faultTarget.Name)
 			sendRequest(http.MethodPut, objectCount, body, http.StatusOK)
-			// An empty victim is full after 25 to 55 objects. On a busy machine, as many checks would exceed the timeout.
+			// An empty fault target is full after 25 to 55 objects. On a busy machine, as many checks would exceed the timeout.
 			if objectCount++; objectCount%objectsPerServiceCheck == 0 {
 				f.requireService()
 			}
@@ -283,25 +284,25 @@ func runFullQuota(f *fixture, victim *process) {
 	}
 	fillQuota()
 	f.holdLoad()
-	// Collection frees space at any time, after which the victim has no problem.
+	// Collection frees space at any time, after which the fault target has no problem.
 	status := fillQuota()
-	require.True(f.t, status.IsNamed(victim.Name), "no problem names %s; problems: %q", victim.Name, status.FormatProblems())
+	require.True(f.t, status.IsNamed(faultTarget.Name), "no problem names %s; problems: %q", faultTarget.Name, status.FormatProblems())
 	f.stopSafeNodes(status)
 	for index := range objectCount {
 		sendRequest(http.MethodDelete, index, nil, http.StatusNoContent)
 	}
-	f.restartWithQuota(victim, "")
-	require.NoError(f.t, f.waitUntilReady(victim))
+	f.restartWithQuota(faultTarget, "")
+	require.NoError(f.t, f.waitUntilReady(faultTarget))
 	f.requireAllCopies()
 }
 
 // runDrainAndJoin deletes the drained server's data, which must not cost a copy.
-func runDrainAndJoin(f *fixture, victim *process) {
-	f.requireCommand("drain", victim.Name, "--wait", clustertest.ReadyTimeout.String())
-	f.wipeProcess(victim)
+func runDrainAndJoin(f *fixture, faultTarget *process) {
+	f.requireCommand("drain", faultTarget.Name, "--wait", clustertest.ReadyTimeout.String())
+	f.wipeProcess(faultTarget)
 	f.requireGoodCopies()
-	f.requireCommand("drain", victim.Name, "--cancel")
-	f.restartProcess(victim)
+	f.requireCommand("drain", faultTarget.Name, "--cancel")
+	f.restartProcess(faultTarget)
 }
 
 func runRollingRestart(f *fixture, _ *process) {

@@ -137,11 +137,11 @@ func TestTakeoverOfThousandsOfShardsOnOneCore(t *testing.T) {
 
 func TestLossOfTheControllerAndItsStandbysOnOneCore(t *testing.T) {
 	f := startFixture(t, localcluster.Options{Gateways: 40, MetadataServers: 16, StorageServers: 4})
-	victims := append(f.GetProcesses(config.RoleMetadata)[:4:4], f.FindController())
+	faultTargets := append(f.GetProcesses(config.RoleMetadata)[:4:4], f.FindController())
 	f.confineToOneCore(f.Processes)
 	f.startFlood(40)
-	for _, victim := range victims {
-		victim.Kill()
+	for _, faultTarget := range faultTargets {
+		faultTarget.Kill()
 	}
 	knownissue.Report(t, 60, f.checkAvailability())
 }

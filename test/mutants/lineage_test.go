@@ -69,5 +69,5 @@ func init() {
 		setTest("internal/cluster/witness", "TestStartCountsFailedServersThatMayHaveReturned"))
 	registerMutants(newMutant(32, "a commit awaits one list of witnesses", "cluster/witness/quorum.go", " && quorum.CountVotes(l.withoutFailed, isCounted).IsMajority()", "").
 		setTest("internal/cluster/witness", "TestCommitAwaitsEachListThatCanConfirmAStart"))
-	register("TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots", newMutant(24, "a snapshot of the current boot is no old disk", "backend/replication/progress.go", "return heard != nil &&", "return false && heard != nil &&"))
+	register("TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots", newMutant(24, "a snapshot of the current boot is no old disk", "backend/replication/progress.go", "return maxReported != nil &&", "return false && maxReported != nil &&"))
 }

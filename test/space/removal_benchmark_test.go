@@ -89,12 +89,13 @@ func BenchmarkSteady(b *testing.B) {
 	script.Stdout, script.Stderr = os.Stdout, os.Stderr
 	require.NoError(b, script.Start())
 	start := time.Now()
-	for index, findVictim := range []func() *localcluster.Process{cluster.FindController, func() *localcluster.Process { return cluster.GetProcesses(config.RoleStorage)[0] }} {
+	findStorageServer := func() *localcluster.Process { return cluster.GetProcesses(config.RoleStorage)[0] }
+	for index, findFaultTarget := range []func() *localcluster.Process{cluster.FindController, findStorageServer} {
 		time.Sleep(time.Until(start.Add(*runDuration * time.Duration(3+index) / 6)))
-		victim := findVictim()
-		victim.Kill()
+		faultTarget := findFaultTarget()
+		faultTarget.Kill()
 		time.Sleep(20 * time.Second)
-		cluster.Restart(victim)
+		cluster.Restart(faultTarget)
 	}
 	require.NoError(b, script.Wait())
 }

@@ -42,8 +42,8 @@ type Dependencies struct {
 	Client   *client.Client
 	Self     backend.Server
 	Logger   *slog.Logger
-	// IsSettled reports whether the server has a layout, and its peers have accepted this process.
-	IsSettled func() bool
+	// AreAllSetsCaughtUp reports whether the server has a layout, and its peers have accepted this process.
+	AreAllSetsCaughtUp func() bool
 	// ListDownPeers returns the names of the excluded peers whose slots need a third copy elsewhere.
 	ListDownPeers func() []string
 }
@@ -95,7 +95,7 @@ func (c *coordinator) takeStep() time.Duration {
 	switch {
 	case next != nil:
 		c.silentSince = nil
-	case !c.isRegistered && c.IsSettled():
+	case !c.isRegistered && c.AreAllSetsCaughtUp():
 		next, delay = c.planRegistration(latest.Layout), joinDelay
 		c.isRegistered = next == nil
 	case c.isFinal || !isOwnVersion && now-c.versionTime < takeoverDelay:

@@ -141,7 +141,7 @@ func (s *Server) listPeersToWaive(name string) (waived []*peer, err error) {
 			if remote.name != name || len(current.setGroups[set.members]) == 0 {
 				continue
 			}
-			if _, err := set.checkWaiver(set.membership.Load(), remote); err != nil {
+			if _, err := set.checkForcedExclusion(set.membership.Load(), remote); err != nil {
 				return nil, fmt.Errorf("%w: %w", backendrpc.ErrRefused, err)
 			}
 			waived = append(waived, remote)
@@ -150,8 +150,8 @@ func (s *Server) listPeersToWaive(name string) (waived []*peer, err error) {
 	return waived, nil
 }
 
-// checkWaiver fails if the operator's statement that neither survivor's disk is old is known to be false.
-func (r *replicaSet) checkWaiver(membership *backendrpc.Membership, remote *peer) (isNeeded bool, err error) {
+// checkForcedExclusion fails if the operator's statement that neither survivor's disk is old is known to be false.
+func (r *replicaSet) checkForcedExclusion(membership *backendrpc.Membership, remote *peer) (isNeeded bool, err error) {
 	survivor, selfName := r.getOtherPeer(remote), r.server.self.Name
 	remoteState, survivorState := remote.getState(), survivor.getState()
 	const lostDiskFormat = "%s has not caught up since its disk was emptied, so writes that only it and %s held would be lost; bring %[2]s back with its disk"
@@ -178,10 +178,10 @@ func (r *replicaSet) checkWaiver(membership *backendrpc.Membership, remote *peer
 	return true, nil
 }
 
-// waivePeer lets the set catch up without remote, unless checkWaiver fails.
+// waivePeer lets the set catch up without remote, unless checkForcedExclusion fails.
 func (r *replicaSet) waivePeer(remote *peer) error {
 	membership := r.membership.Load()
-	if isNeeded, err := r.checkWaiver(membership, remote); !isNeeded {
+	if isNeeded, err := r.checkForcedExclusion(membership, remote); !isNeeded {
 		return err
 	}
 	boot := membership.Boots[remote.position]

@@ -52,10 +52,10 @@ func (s *Server) findFirstLayout(configured *placement.Placement) {
 	if s.awaitedServers.Store(&awaitedNames); len(awaitedNames) > 0 {
 		return
 	}
-	if !s.isFounder.Load() && s.storeRecord(founderKey, &backendrpc.Membership{HasCaughtUp: true}) != nil {
+	if !s.predatesFirstLayout.Load() && s.storeRecord(founderKey, &backendrpc.Membership{HasCaughtUp: true}) != nil {
 		return // The failed write stops the server.
 	}
-	if s.isFounder.Store(true); areAllFounders {
+	if s.predatesFirstLayout.Store(true); areAllFounders {
 		s.directory.AdoptLayout(configured.Layout)
 	}
 }

@@ -8,8 +8,8 @@ import "tenure/internal/backend/backendrpc"
 // listProgress returns the Heartbeat.Progress of a process that has chosen bootID, which may be 0.
 func (r *replicaSet) listProgress(bootID uint64) (progress [backendrpc.ReplicaCount]backendrpc.BootProgress) {
 	for position := range progress {
-		if heard := r.heardProgress[position].Load(); heard != nil {
-			progress[position] = *heard
+		if maxReported := r.maxReportedProgress[position].Load(); maxReported != nil {
+			progress[position] = *maxReported
 		}
 	}
 	progress[r.position] = backendrpc.BootProgress{BootID: bootID, CommitCounts: r.server.getCommitCounts()}
@@ -27,7 +27,7 @@ func (r *replicaSet) getEndedBoot() backendrpc.BootProgress {
 // loadProgress takes the counts that this disk has merged of each peer's last boot, so a restarted member exposes snapshots too.
 func (r *replicaSet) loadProgress(lineage *backendrpc.Lineage) {
 	for _, remote := range r.peers {
-		r.heardProgress[remote.position].Store(new(lineage.GetBoot(remote.position, r.membership.Load().Boots[remote.position].GetRunID())))
+		r.maxReportedProgress[remote.position].Store(new(lineage.GetBoot(remote.position, r.membership.Load().Boots[remote.position].GetRunID())))
 	}
 }
 
@@ -44,19 +44,19 @@ func (p *peer) storeMergedProgress(membership *backendrpc.Membership, progress b
 // recordProgress may lose one of two concurrent updates, which the next heartbeat repeats.
 func (r *replicaSet) recordProgress(heartbeat *backendrpc.Heartbeat) {
 	for position, reported := range heartbeat.Progress {
-		switch heard := r.heardProgress[position].Load(); {
-		case heard == nil || reported.BootID > heard.BootID:
-			r.heardProgress[position].Store(&reported)
-		case reported.BootID == heard.BootID:
-			reported.CommitCounts = reported.CommitCounts.Merge(heard.CommitCounts)
-			r.heardProgress[position].Store(&reported)
+		switch maxReported := r.maxReportedProgress[position].Load(); {
+		case maxReported == nil || reported.BootID > maxReported.BootID:
+			r.maxReportedProgress[position].Store(&reported)
+		case reported.BootID == maxReported.BootID:
+			reported.CommitCounts = reported.CommitCounts.Merge(maxReported.CommitCounts)
+			r.maxReportedProgress[position].Store(&reported)
 		}
 	}
 }
 
 func (r *replicaSet) isBehindHeardProgress(position int, ended backendrpc.BootProgress) bool {
-	heard := r.heardProgress[position].Load()
-	return heard != nil && heard.BootID == ended.BootID && !ended.CommitCounts.Includes(heard.CommitCounts)
+	maxReported := r.maxReportedProgress[position].Load()
+	return maxReported != nil && maxReported.BootID == ended.BootID && !ended.CommitCounts.Includes(maxReported.CommitCounts)
 }
 
 // isBehindOwnBoot reports whether this disk lacks commits of its last boot. Once the process has chosen a boot, Membership.IsOld has the answer.

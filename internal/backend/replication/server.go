@@ -72,8 +72,8 @@ type Server struct {
 	refusedLayoutVersion atomic.Uint64
 	// newerLayout is the last report of recordLayoutReply, or nil.
 	newerLayout atomic.Pointer[layoutReport]
-	// isFounder means that the disk is older than the first layout, and so lacks no write of that layout's replica sets.
-	isFounder atomic.Bool
+	// predatesFirstLayout means that the disk is older than the first layout, and so lacks no write of that layout's replica sets.
+	predatesFirstLayout atomic.Bool
 	// startCommitCounts is what the disk had when this process started.
 	startCommitCounts backendrpc.CommitCounts
 	// witnessed is nil until a call of listWitnessed has succeeded.
@@ -142,7 +142,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	sched.RunPeriodically(s.ctx, runtime, options.AntiEntropyInterval, newScrubber(s).takeStep)
 	coordinator.Start(s.ctx, coordinator.Dependencies{
 		Endpoint: s.endpoint, Relaying: s.relaying, Client: backendClient, Self: s.self, Logger: s.logger,
-		IsSettled: s.isSettled, ListDownPeers: s.listDownPeers,
+		AreAllSetsCaughtUp: s.areAllSetsCaughtUp, ListDownPeers: s.listDownPeers,
 	}, maxMovingSlots)
 	return s, nil
 }
@@ -180,7 +180,7 @@ func (s *Server) loadStore(recovery *Recovery) error {
 	if err == nil {
 		var founder backendrpc.Membership
 		err = s.loadRecord(founderKey, &founder)
-		s.isFounder.Store(founder.HasCaughtUp)
+		s.predatesFirstLayout.Store(founder.HasCaughtUp)
 	}
 	if err == nil {
 		for class := range backendrpc.ClassCount {
@@ -195,8 +195,8 @@ func (s *Server) loadStore(recovery *Recovery) error {
 	return nil
 }
 
-// isSettled reports whether every replica set that the server is in has accepted this process.
-func (s *Server) isSettled() bool {
+// areAllSetsCaughtUp reports whether every replica set that the server is in has accepted this process.
+func (s *Server) areAllSetsCaughtUp() bool {
 	current := s.view.Load()
 	return current.Version != 0 && !slices.ContainsFunc(current.activeSets, func(set *replicaSet) bool {
 		return len(current.setGroups[set.members]) > 0 && !set.isCaughtUp(set.membership.Load())

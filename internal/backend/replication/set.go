@@ -35,8 +35,8 @@ type replicaSet struct {
 	hasUnrecordedWrite atomic.Bool
 	// isMergeApproved is set by an operator, and lets the set catch up from empty or old disks once (R24).
 	isMergeApproved atomic.Bool
-	// heardProgress holds, by position, the highest progress in any heartbeat.
-	heardProgress [backendrpc.ReplicaCount]atomic.Pointer[backendrpc.BootProgress]
+	// maxReportedProgress holds, by position, the highest progress in any heartbeat.
+	maxReportedProgress [backendrpc.ReplicaCount]atomic.Pointer[backendrpc.BootProgress]
 }
 
 func loadReplicaSet(server *Server, layout *backendrpc.Layout, members backendrpc.ReplicaSet) (*replicaSet, error) {
@@ -50,7 +50,7 @@ func loadReplicaSet(server *Server, layout *backendrpc.Layout, members backendrp
 		r.peers[index] = &peer{set: r, position: position, name: layout.Servers[members[position]].Name, wake: runtime.NewSignal()}
 		r.peers[index].contactTime.Store(int64(runtime.Now()))
 	}
-	membership := &backendrpc.Membership{HasCaughtUp: server.isFounder.Load() && isFirstSet(layout, members), ImportedEpoch: initialEpoch}
+	membership := &backendrpc.Membership{HasCaughtUp: server.predatesFirstLayout.Load() && isFirstSet(layout, members), ImportedEpoch: initialEpoch}
 	r.membership.Store(membership)
 	if err := server.loadRecord(getMembershipKey(members), membership); err != nil {
 		return nil, err

@@ -108,7 +108,7 @@ func (s *Server) registerLayoutHandlers() {
 		switch reply.HasCaller = latest.FindServer(request.CallerName) >= 0; {
 		case s.ctx.Err() != nil:
 			respond(nil, backendrpc.ErrStopped)
-		case !isCommitted && !s.isFounder.Load():
+		case !isCommitted && !s.predatesFirstLayout.Load():
 			respond(nil, backendrpc.ErrNotFounder)
 		case !isCommitted:
 			respond(nil, backendrpc.ErrNoLayout)

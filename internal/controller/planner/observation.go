@@ -64,7 +64,7 @@ func (s *serverState) getPollTime() time.Duration {
 	case s.status == nil || s.failedPollCount > 0:
 		return min(s.nextPollAt, s.polledAt+storagePollInterval)
 	}
-	return min(s.nextPollAt, max(s.polledAt+storagePollInterval, s.heardAt+heartbeatTimeout))
+	return min(s.nextPollAt, max(s.polledAt+storagePollInterval, s.lastHeartbeatTime+heartbeatTimeout))
 }
 
 // recordHeartbeat takes the status of a server whose last poll has succeeded, and polls any other.
@@ -73,7 +73,7 @@ func (s *Planner) recordHeartbeat(claim *controllerrpc.StorageRegistration) {
 	state := s.servers[claim.Node.Name]
 	if state != nil {
 		state.lastHeartbeat = diskReport{bootID: claim.BootID, version: claim.DiskVersion}
-		if state.heardAt = s.runtime.Now(); state.isDown() {
+		if state.lastHeartbeatTime = s.runtime.Now(); state.isDown() {
 			state.nextPollAt = 0
 			s.wakeRound.Notify()
 		} else if state.status != nil && state.failedPollCount == 0 && claim.Status != nil && claim.BootID == state.BootID {

@@ -29,9 +29,9 @@ type serverState struct {
 	answeredPollVersion clustermap.Version
 	// diskChangedAt is the map version in which this controller first saw DiskID replace another, or 0.
 	diskChangedAt clustermap.Version
-	// heardAt is the time of the latest heartbeat, which may have been relayed.
-	heardAt       time.Duration
-	lastHeartbeat diskReport
+	// lastHeartbeatTime is the time of the latest heartbeat, which may have been relayed.
+	lastHeartbeatTime time.Duration
+	lastHeartbeat     diskReport
 }
 
 func (s *serverState) wasPolled() bool { return s.polling || s.status != nil || s.failedPollCount > 0 }

@@ -32,8 +32,8 @@ const (
 	localProbeTimeout = 1500 * time.Millisecond
 	peerProbeTimeout  = 250 * time.Millisecond
 	peerCount         = 2
-	// holdTimeout is how long a call waits for an open Breaker to close.
-	holdTimeout = time.Second
+	// openWaitTimeout is how long a call waits for an open Breaker to close.
+	openWaitTimeout = time.Second
 	// probePrefix matches no key, so that a probe is cheap in any partition.
 	probePrefix = "probe/"
 )
@@ -131,7 +131,7 @@ func (b *Breaker) askPeers(watcher clustermap.Watcher, name string, sendProbe fu
 
 func (b *Breaker) runCall(partition backend.Partition, execute func() error) error {
 	runtime := b.endpoint.Runtime
-	if !b.closed.WaitUntil(runtime, holdTimeout, func() bool { return !b.open.Load() && !b.dropsLargePackets.Load() }) {
+	if !b.closed.WaitUntil(runtime, openWaitTimeout, func() bool { return !b.open.Load() && !b.dropsLargePackets.Load() }) {
 		return errOpen
 	}
 	b.mutex.Lock()

@@ -73,74 +73,74 @@ func (f *fixture) requireRefusal(p *process, pattern string) {
 }
 
 // runReturnOfReplacedProcess replaces a paused process by an empty one at another address, and resumes it.
-func runReturnOfReplacedProcess(f *fixture, victim *process) {
-	f.mayExit.Store(victim, nil)
-	victim.Pause()
-	f.waitUntilNamed(victim.Name)
-	replacement := f.startVariant(victim, func(_ *config.Config, node *config.Node) { moveNode(node, f.t.TempDir()) })
+func runReturnOfReplacedProcess(f *fixture, faultTarget *process) {
+	f.mayExit.Store(faultTarget, nil)
+	faultTarget.Pause()
+	f.waitUntilNamed(faultTarget.Name)
+	replacement := f.startVariant(faultTarget, func(_ *config.Config, node *config.Node) { moveNode(node, f.t.TempDir()) })
 	require.NoError(f.t, f.waitUntilReady(replacement))
-	victim.Resume()
+	faultTarget.Resume()
 	f.holdLoad()
-	f.requireRefusal(victim, "superseded|has replaced|belongs to the process")
-	require.Equal(f.t, 3, victim.GetExitStatus(), "expected RestartPreventExitStatus of the systemd units")
+	f.requireRefusal(faultTarget, "superseded|has replaced|belongs to the process")
+	require.Equal(f.t, 3, faultTarget.GetExitStatus(), "expected RestartPreventExitStatus of the systemd units")
 	f.writeSampleObjects()
 	f.requireGoodCopies()
 
 	replacement.Kill()
 	f.holdFault()
-	if victim.Role.IsStateful() {
-		require.NoError(f.t, victim.Start())
-		f.requireRefusal(victim, "replaced|superseded")
-		f.wipeProcess(victim)
+	if faultTarget.Role.IsStateful() {
+		require.NoError(f.t, faultTarget.Start())
+		f.requireRefusal(faultTarget, "replaced|superseded")
+		f.wipeProcess(faultTarget)
 	}
-	f.restartProcess(victim)
+	f.restartProcess(faultTarget)
 	f.requireAllCopies()
 }
 
-// runClone starts a second process under the victim's name, from a copy of its directory. Only one may continue.
-func runClone(f *fixture, victim *process) {
-	f.mayExit.Store(victim, nil)
+// runClone starts a second process under the fault target's name, from a copy of its directory. Only one may continue.
+func runClone(f *fixture, faultTarget *process) {
+	f.mayExit.Store(faultTarget, nil)
 	directory := filepath.Join(f.t.TempDir(), "clone")
-	f.copyDirectory(victim, directory)
+	f.copyDirectory(faultTarget, directory)
 	f.holdLoad()
-	clone := f.startVariant(victim, func(_ *config.Config, node *config.Node) { moveNode(node, directory) })
-	f.WaitUntil("one of two processes with one name exits", func() bool { return !clone.IsRunning() || !victim.IsRunning() })
+	clone := f.startVariant(faultTarget, func(_ *config.Config, node *config.Node) { moveNode(node, directory) })
+	f.WaitUntil("one of two processes with one name exits", func() bool { return !clone.IsRunning() || !faultTarget.IsRunning() })
 	f.holdLoad()
 	f.writeSampleObjects()
 	f.requireSampleObjects()
 	clone.Kill()
-	f.restartProcess(victim)
+	f.restartProcess(faultTarget)
 	f.requireAllCopies()
 }
 
 // runAddressReuse gives a dead node's address to a new storage server, which must not answer in its name.
-func runAddressReuse(f *fixture, victim *process) {
-	victim.Kill()
-	successor := f.startVariant(victim, func(settings *config.Config, node *config.Node) {
+func runAddressReuse(f *fixture, faultTarget *process) {
+	faultTarget.Kill()
+	successor := f.startVariant(faultTarget, func(settings *config.Config, node *config.Node) {
 		if node.Role == config.RoleBackend {
 			// A configuration needs every backend server, so the dead one keeps its entry at an unused address.
 			settings.Nodes = append(settings.Nodes, *node)
-			moveNode(&settings.Nodes[len(settings.Nodes)-1], victim.DataDirectory)
+			moveNode(&settings.Nodes[len(settings.Nodes)-1], faultTarget.DataDirectory)
 		}
 		node.Name, node.Role, node.DataDirectory = fmt.Sprint("storage-new-", len(f.sampleKeys)), config.RoleStorage, f.t.TempDir()
 	})
 	require.NoError(f.t, f.waitUntilReady(successor))
 	f.holdLoad()
 	f.writeSampleObjects()
-	f.waitUntilNamed(victim.Name)
-	f.waitForRepair(victim)
+	f.waitUntilNamed(faultTarget.Name)
+	f.waitForRepair(faultTarget)
 
 	f.requireCommand("drain", successor.Name, "--wait", clustertest.ReadyTimeout.String())
-	f.network.closeListener(victim.Name)
+	f.network.closeListener(faultTarget.Name)
 	successor.Kill()
 	f.requireGoodCopies()
-	f.restartProcess(victim)
+	f.restartProcess(faultTarget)
 }
 
 // runDirectorySwap stops two servers of one role, which P5 does not cover.
-func runDirectorySwap(f *fixture, victim *process) {
+func runDirectorySwap(f *fixture, faultTarget *process) {
 	defer f.suspendProber()()
-	pair := []*process{victim, f.drawProcess(victim.Role, victim)}
+	pair := []*process{faultTarget, f.drawProcess(faultTarget.Role, faultTarget)}
 	swapDirectories := func() {
 		require.NoError(f.t, unix.Renameat2(unix.AT_FDCWD, pair[0].DataDirectory, unix.AT_FDCWD, pair[1].DataDirectory, unix.RENAME_EXCHANGE))
 	}
@@ -153,7 +153,7 @@ func runDirectorySwap(f *fixture, victim *process) {
 		require.NoError(f.t, p.Start())
 		f.requireRefusal(p, pair[1-index].Name)
 	}
-	f.waitUntilNamed(victim.Name)
+	f.waitUntilNamed(faultTarget.Name)
 	swapDirectories()
 	f.restartProcesses(pair)
 	f.requireAllCopies()
@@ -165,9 +165,9 @@ func runMissingBackendDirectories(f *fixture, _ *process) {
 }
 
 // runMissingPeerDirectories hides the only two disks that have the latest writes of one replica set.
-func runMissingPeerDirectories(f *fixture, victim *process) {
-	peers := slices.DeleteFunc(f.listReplicaSets(victim)[0], func(p *process) bool { return p == victim })
-	victim.Kill()
+func runMissingPeerDirectories(f *fixture, faultTarget *process) {
+	peers := slices.DeleteFunc(f.listReplicaSets(faultTarget)[0], func(p *process) bool { return p == faultTarget })
+	faultTarget.Kill()
 	f.holdLoad()
 	f.writeSampleObjects()
 	f.restartWithoutDirectories(peers)
@@ -198,22 +198,22 @@ func (f *fixture) restartWithoutDirectories(servers []*process) {
 	f.requireSampleObjects()
 }
 
-// runHostLabelChange moves the victim to the host of a server with which it shares a volume.
-func runHostLabelChange(f *fixture, victim *process) {
+// runHostLabelChange moves the fault target to the host of a server with which it shares a volume.
+func runHostLabelChange(f *fixture, faultTarget *process) {
 	var partner *process
 	f.WaitForMap(func(current *clustermap.Map) bool {
 		volumes := current.Volumes.ListVolumes()
-		index := slices.IndexFunc(volumes, func(volume clustermap.Volume) bool { return volume.HasServer(victim.Name) })
+		index := slices.IndexFunc(volumes, func(volume clustermap.Volume) bool { return volume.HasServer(faultTarget.Name) })
 		if index >= 0 {
 			servers := volumes[index].ListServers()
-			partner = f.FindProcess(servers[(slices.Index(servers, victim.Name)+1)%len(servers)])
+			partner = f.FindProcess(servers[(slices.Index(servers, faultTarget.Name)+1)%len(servers)])
 		}
 		return index >= 0
 	})
-	victim.Kill()
-	moved := f.startVariant(victim, func(_ *config.Config, node *config.Node) { node.Host = partner.Host })
+	faultTarget.Kill()
+	moved := f.startVariant(faultTarget, func(_ *config.Config, node *config.Node) { node.Host = partner.Host })
 	f.WaitForMap(func(current *clustermap.Map) bool {
-		return current.FindStorageServer(victim.Name).Host == partner.Host && !current.Volumes.HasVolume(func(volume clustermap.Volume) bool {
+		return current.FindStorageServer(faultTarget.Name).Host == partner.Host && !current.Volumes.HasVolume(func(volume clustermap.Volume) bool {
 			hosts := map[string]bool{}
 			for _, server := range volume.ListServers() {
 				hosts[current.FindStorageServer(server).Host] = true
@@ -226,15 +226,15 @@ func runHostLabelChange(f *fixture, victim *process) {
 	moved.Kill()
 	f.killProcess(partner)
 	f.requireSampleObjects()
-	f.restartProcesses([]*process{victim, partner})
+	f.restartProcesses([]*process{faultTarget, partner})
 	f.requireAllCopies()
 }
 
-// newConfigurationScenario restarts the victim with a file that differs from the other nodes'.
+// newConfigurationScenario restarts the fault target with a file that differs from the other nodes'.
 func newConfigurationScenario(edit func(*config.Config)) func(*fixture, *process) {
-	return func(f *fixture, victim *process) {
-		victim.Kill()
-		variant := f.startVariant(victim, func(settings *config.Config, node *config.Node) {
+	return func(f *fixture, faultTarget *process) {
+		faultTarget.Kill()
+		variant := f.startVariant(faultTarget, func(settings *config.Config, node *config.Node) {
 			edit(settings)
 			if node.S3Address != "" {
 				// The load must not depend on which secret signs its requests.
@@ -244,7 +244,7 @@ func newConfigurationScenario(edit func(*config.Config)) func(*fixture, *process
 		time.Sleep(time.Second)
 		f.holdFault()
 		variant.Kill()
-		f.restartProcess(victim)
+		f.restartProcess(faultTarget)
 	}
 }
 
