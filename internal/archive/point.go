@@ -142,7 +142,7 @@ func (p *Point) FindObject(entry *Entry) (key string, version *object.Object, er
 		return "", nil, nil
 	}
 	key, version = string(entry.Key[bucketPrefixBytes:]), &object.Object{}
-	if _, err := version.UnmarshalMsg(entry.Value); err != nil {
+	if err := version.UnmarshalStored(entry.Value); err != nil {
 		return "", nil, fmt.Errorf("decode the archived object %q of bucket ID=%d: %w", key, entry.Bucket, err)
 	}
 	if cutoff, _ := clustermap.GetCutoff(&p.Map, entry.Bucket, key); version.WrittenAt < cutoff {

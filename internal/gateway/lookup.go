@@ -117,7 +117,7 @@ func (l *pendingLookup) decodeVersion(reply *metadatarpc.Reply) (*object.Object,
 	})
 	version := &storage.version
 	version.Writer, version.Pieces, version.IsEvictable = reply.Writer, storage.pieces[:0], reply.IsEvictable
-	if _, err := version.UnmarshalMsg(reply.Object); err != nil {
+	if err := version.UnmarshalStored(reply.Object); err != nil {
 		return nil, fmt.Errorf("decode the entry of bucket=%q key=%q: %w", l.name.Bucket, l.name.Key, err)
 	}
 	version.Writer = version.FormatWriter(version.Writer)

@@ -3,7 +3,6 @@ package metadata
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/index"
@@ -33,10 +32,7 @@ func readFootprint(footprint *usage.Footprint, indexKey, value []byte) error {
 		return err
 	}
 	footprint.Bucket, _ = splitObjectKey(indexKey)
-	if err := footprint.ReadObject(value); err != nil {
-		return fmt.Errorf("decode index entry %q: %w", indexKey, err)
-	}
-	return nil
+	return wrapDecodeError(indexKey, footprint.ReadObject(value))
 }
 
 // getEntryFootprint returns the footprint of a part or an upload. It shares the entry's pieces.
@@ -83,7 +79,7 @@ func (t *transaction) stageDisplaced() error {
 			return err
 		}
 		var version object.Object
-		if err = decodeValue(indexKey, value, &version); err == nil {
+		if err = wrapDecodeError(indexKey, version.UnmarshalStored(value)); err == nil {
 			t.stageOutcome(version.Creator.ID, getCreatorOutcome(&version))
 		}
 		return err

@@ -233,7 +233,7 @@ func (c *inboundCall) confirmLookup(target *shard, current *clustermap.Map, valu
 // confirmWithWriter adds the access key ID that wrote c.reply.Object.
 func (c *inboundCall) confirmWithWriter(target *shard) {
 	var version object.Object
-	_, err := version.UnmarshalMsg(c.reply.Object)
+	err := version.UnmarshalStored(c.reply.Object)
 	if err != nil {
 		c.finish(err)
 		return

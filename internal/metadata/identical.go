@@ -3,7 +3,6 @@ package metadata
 import (
 	"slices"
 
-	"tenure/internal/metadata/index"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
@@ -81,7 +80,7 @@ func (w *clientWrite) stageIdentical(content *object.Object) metadatarpc.Outcome
 	if content.ContentCheck == object.ContentMatches {
 		version.ContentCheck = object.ContentMatches
 	}
-	w.stageValue(index.KindSet, w.getObjectKey(w.bucket.ID, w.key), &version)
+	w.stageObject(w.getObjectKey(w.bucket.ID, w.key), &version)
 	result := object.WriteResult{ETag: version.ETag, ModifiedAt: version.ModifiedAt, Checksum: content.Attributes.Checksum}
 	return w.recordOutcome(metadatarpc.Outcome{Status: metadatarpc.StatusOK, Result: result})
 }

@@ -67,7 +67,7 @@ func (s *Server) Refresh(entry *metadatarpc.Entry, replacement []object.Piece) e
 			return errOverloaded
 		}
 		current.Object.Pieces, current.Object.WrittenAt = replacement, t.getWriteTime(bucket, current.Object.WrittenAt)
-		t.stageValue(index.KindSet, indexKey, &current.Object)
+		t.stageObject(indexKey, &current.Object)
 		return nil
 	})
 }
@@ -105,7 +105,7 @@ func (s *Server) Relocate(entry *metadatarpc.Entry, moves ...PieceMove) error {
 		}
 		current.Object.Pieces = pieces
 		if current.UploadID == "" {
-			t.stageValue(index.KindSet, indexKey, &current.Object)
+			t.stageObject(indexKey, &current.Object)
 		} else {
 			t.stageValue(index.KindSet, indexKey, current)
 		}

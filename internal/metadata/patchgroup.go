@@ -217,8 +217,8 @@ func (g *patchGroup) readOutcome(member *patchMember) error {
 		return err
 	}
 	var recorded storedOutcome
-	if err := decodeValue(indexKey, value, &recorded); err != nil {
-		return err
+	if err := recorded.unmarshalStored(value); err != nil {
+		return wrapDecodeError(indexKey, err)
 	}
 	g.replayOutcome(member, recorded)
 	return nil

@@ -71,10 +71,15 @@ func decodeEntry(indexKey, value []byte) (entry metadatarpc.Entry, err error) {
 	if indexKey[0] != rangeObject {
 		_, err = entry.UnmarshalMsg(value)
 	} else if entry.Bucket, entry.Key, err = parseObjectKey(indexKey); err == nil {
-		_, err = entry.Object.UnmarshalMsg(value)
+		err = entry.Object.UnmarshalStored(value)
 	}
+	return entry, wrapDecodeError(indexKey, err)
+}
+
+// wrapDecodeError returns nil if err is nil.
+func wrapDecodeError(indexKey []byte, err error) error {
 	if err != nil {
-		return entry, fmt.Errorf("decode index entry %q: %w", indexKey, err)
+		return fmt.Errorf("decode index entry %q: %w", indexKey, err)
 	}
-	return entry, nil
+	return nil
 }

@@ -4,13 +4,12 @@ import (
 	"fmt"
 	"log/slog"
 
-	"github.com/tinylib/msgp/msgp"
-
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/index"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/metadata/usage"
+	"tenure/internal/object"
 	"tenure/internal/platform/sched"
 )
 
@@ -73,11 +72,9 @@ func (b *ShardBuilder) AddEntry(entry *ImportedEntry) (err error) {
 	if entry.Stored == nil {
 		return b.importer.AddEntry(entry.Key, entry.value, entry.Kind, entry.Date)
 	}
-	var value msgp.Marshaler = entry.Stored
 	if isObjectKey(entry.Key) {
-		value = &entry.Stored.Object
-	}
-	if b.encoded, err = value.MarshalMsg(b.encoded[:0]); err != nil {
+		b.encoded = entry.Stored.Object.AppendStored(b.encoded[:0], b.current.ClusterVersion >= object.CompactVersion)
+	} else if b.encoded, err = entry.Stored.MarshalMsg(b.encoded[:0]); err != nil {
 		return fmt.Errorf("encode index entry %q: %w", entry.Key, err)
 	}
 	if err := readFootprint(&b.footprint, entry.Key, b.encoded); err != nil {

@@ -52,10 +52,8 @@ type transaction struct {
 	// objectKey and objectValue are the last object entry that getValue returned.
 	objectKey, objectValue []byte
 	footprint              usage.Footprint
-	// These are the storage of decideWrite, stageVersion and stageOutcome, whose local values would escape to the heap.
-	write         clientWrite
-	stagedVersion object.Object
-	stagedOutcome storedOutcome
+	// write is the storage of decideWrite, whose local value would escape to the heap.
+	write clientWrite
 }
 
 func (t *transaction) reset(clusterMap *clustermap.Map, values *prefetched) {
@@ -122,10 +120,8 @@ func (t *transaction) findValue(indexKey []byte) ([]byte, error) {
 }
 
 func decodeValue(indexKey, value []byte, target msgp.Unmarshaler) error {
-	if _, err := target.UnmarshalMsg(value); err != nil {
-		return fmt.Errorf("decode index entry %q: %w", indexKey, err)
-	}
-	return nil
+	_, err := target.UnmarshalMsg(value)
+	return wrapDecodeError(indexKey, err)
 }
 
 func (t *transaction) stageValue(kind index.Kind, indexKey []byte, value msgp.Marshaler) {
@@ -135,6 +131,16 @@ func (t *transaction) stageValue(kind index.Kind, indexKey []byte, value msgp.Ma
 	}
 	t.valueScratch = encoded
 	t.record = appendMutation(t.record, kind, indexKey, encoded)
+}
+
+// mayStoreCompactValues reports whether every reader of the shard can decode the compact form (R45).
+func (t *transaction) mayStoreCompactValues() bool {
+	return t.shard.owner.Endpoint.GetClusterVersion().IsActive(object.CompactVersion)
+}
+
+func (t *transaction) stageObject(indexKey []byte, version *object.Object) {
+	t.valueScratch = version.AppendStored(t.valueScratch[:0], t.mayStoreCompactValues())
+	t.record = appendMutation(t.record, index.KindSet, indexKey, t.valueScratch)
 }
 
 func (t *transaction) stageDelete(indexKey []byte) {

@@ -14,8 +14,7 @@ var displacedETagValue = msgp.AppendNil(nil)
 
 // stageVersion makes content the key's current version. content.ETag is the tag of its bytes.
 func (w *clientWrite) stageVersion(content object.Object) (metadatarpc.Outcome, error) {
-	version := &w.stagedVersion
-	*version = content
+	version := &content
 	w.stampVersion(version)
 	version.WriterJob = w.authorization.Job.GetName()
 	var err error
@@ -30,7 +29,7 @@ func (w *clientWrite) stageVersion(content object.Object) (metadatarpc.Outcome, 
 		w.stageOutcome(w.current.Creator.ID, getCreatorOutcome(w.current))
 		w.stageDisplacedETag()
 	}
-	w.stageValue(index.KindSet, w.getObjectKey(w.bucket.ID, w.key), version)
+	w.stageObject(w.getObjectKey(w.bucket.ID, w.key), version)
 	if len(w.HotBody) > 0 {
 		w.shard.owner.hotBodies.addBody(clustermap.HashKey(w.bucket.ID, w.key), version.Pieces, w.HotBody, w.Reader)
 	}

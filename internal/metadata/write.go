@@ -149,7 +149,7 @@ func (t *transaction) loadObject(bucket clustermap.BucketID, key string) (*objec
 		return nil, err
 	}
 	version := new(object.Object)
-	return version, decodeValue(indexKey, value, version)
+	return version, wrapDecodeError(indexKey, version.UnmarshalStored(value))
 }
 
 func (t *transaction) loadOutcome(indexKey []byte) (*storedOutcome, error) {
@@ -158,13 +158,13 @@ func (t *transaction) loadOutcome(indexKey []byte) (*storedOutcome, error) {
 		return nil, err
 	}
 	recorded := new(storedOutcome)
-	return recorded, decodeValue(indexKey, value, recorded)
+	return recorded, wrapDecodeError(indexKey, recorded.unmarshalStored(value))
 }
 
 func (t *transaction) stageOutcome(id object.RequestID, recorded storedOutcome) {
 	t.keyScratch = appendOutcomeKey(t.keyScratch[:0], id)
-	t.stagedOutcome = recorded
-	t.stageValue(index.KindSetExpiring, t.keyScratch, &t.stagedOutcome)
+	t.valueScratch = recorded.appendStored(t.valueScratch[:0], t.mayStoreCompactValues())
+	t.record = appendMutation(t.record, index.KindSetExpiring, t.keyScratch, t.valueScratch)
 }
 
 // stageRemoval deletes version, and keeps the outcome of its creator (R16).

@@ -203,6 +203,7 @@ func (c *cluster) startRole(n *node) (err error) {
 		}
 		n.metadata = role.StartMetadata(ctx, environment, options)
 		c.followMaps(n, n.metadata.Watcher)
+		c.startValueChecks(n)
 	case roleStorage:
 		n.storage = role.StartStorage(ctx, environment, n.device.Mount(c.newDiskHook(n)), n.device, options)
 		c.followMaps(n, n.storage.Watcher)

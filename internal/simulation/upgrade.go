@@ -6,12 +6,15 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/identity"
+	"tenure/internal/metadata"
+	"tenure/internal/metadata/index"
 	"tenure/internal/node/datadir"
 	"tenure/internal/node/role"
+	"tenure/internal/object"
 	"tenure/internal/platform/clusterversion"
 )
 
-// Both releases are this tree. Once it has two versions, the previous one therefore runs its code for the older formats.
+// Both releases are this tree, so the previous one runs its code for the older formats.
 const (
 	previousVersion = clusterversion.Oldest
 	nextVersion     = previousVersion + 1
@@ -19,6 +22,8 @@ const (
 	migratedFileCount = 3
 	// maxSyncDelay bounds each write of a data directory, and is long enough for other faults to interrupt it.
 	maxSyncDelay = 40 * time.Millisecond
+	// valueCheckInterval separates an owner's scans for values of the next version.
+	valueCheckInterval = time.Second
 )
 
 // nodeRelease is the state of a node in a Scenario with UpgradesCluster.
@@ -159,6 +164,41 @@ func (c *cluster) followMaps(n *node, watcher clustermap.Watcher) {
 			c.Fail(fmt.Errorf("R45: %s has a map of cluster version %d before the upgrade is finalized", n.name, version))
 		}
 	})
+}
+
+// startValueChecks scans the shards of n's latest process for compact values. Both releases can decode those here, so no request would fail on one.
+func (c *cluster) startValueChecks(n *node) {
+	if !c.scenario.UpgradesCluster {
+		return
+	}
+	process, server := n.process, n.metadata.Server
+	process.Go(func() {
+		for ; ; process.Sleep(valueCheckInterval) {
+			if cut, err := server.StartCut(0); err == nil {
+				for _, shard := range cut.Shards {
+					c.checkValueForms(n, shard.Snapshot.NewIterator(nil, true))
+				}
+				cut.Close()
+			}
+		}
+	})
+}
+
+func (c *cluster) checkValueForms(n *node, iterator *index.Iterator) {
+	defer iterator.Close()
+	hasObjects := map[bool]bool{}
+	for isValid := iterator.SeekGE(nil); isValid; isValid = iterator.Next() {
+		isCompact, isObject := object.IsCompact(iterator.Value()), metadata.GetEntryScope(iterator.Key()).Bucket != clustermap.NoBucket
+		if isCompact && !c.isFinalizeRequested {
+			c.Fail(fmt.Errorf("R45: %s has a compact value for index key %q before the upgrade is finalized", n.name, iterator.Key()))
+		} else if isCompact && !isObject {
+			c.CountFault("reached: compact outcome")
+		}
+		hasObjects[isCompact] = hasObjects[isCompact] || isObject
+	}
+	if hasObjects[true] && hasObjects[false] {
+		c.CountFault("reached: shard with objects of both forms")
+	}
 }
 
 // completeUpgrade follows the recovery from the faults. It upgrades the remaining nodes, finalizes, and restarts each disk's server for its migration.

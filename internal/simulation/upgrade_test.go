@@ -42,7 +42,10 @@ func TestUpgradeUnderFaults(t *testing.T) {
 	}
 	t.Log(summary.String())
 	require.NoError(t, summary.GetError())
-	for _, kind := range []string{"reached: previous release refused", "reached: migration interrupted", "reached: upgrade finalized under faults"} {
+	for _, kind := range []string{
+		"reached: previous release refused", "reached: migration interrupted", "reached: upgrade finalized under faults",
+		"reached: compact outcome", "reached: shard with objects of both forms",
+	} {
 		require.Positive(t, summary.Counts[kind], "too little coverage of %q", kind)
 	}
 }

@@ -17,6 +17,8 @@ func init() {
 			setTest(simulationPackage, upgradeTest),
 		newMutant(45, "the map does not follow the controller's version", "controller/upgrade.go", "versions.GetActive(), ", "").
 			setTest(simulationPackage, "TestVersionOfOneDiskFinalizesTheUpgrade"),
+		newMutant(45, "the next release stores compact values before the finalization", "metadata/transaction.go",
+			"IsActive(object.CompactVersion)", "GetSupported().Contains(object.CompactVersion)").setTest(simulationPackage, upgradeTest),
 		newMutant(46, "a release opens a directory of a later format", migrations, "case i.FormatVersion > GetFormat(supported.Max):", "case false:").
 			setTest(simulationPackage, upgradeTest),
 		newMutant(46, "a raise of the format orders no migration", migrations, "i.MigratedFormat = i.FormatVersion", "").setTest(simulationPackage, upgradeTest),

@@ -204,7 +204,7 @@ func (l *load) startListings(count int, isDone func() bool) (waitForPageCount fu
 func checkReply(reply *metadatarpc.Reply, expected [16]byte) error {
 	version := object.Object{ETag: reply.Result.ETag}
 	if len(reply.Object) > 0 {
-		if _, err := version.UnmarshalMsg(reply.Object); err != nil {
+		if err := version.UnmarshalStored(reply.Object); err != nil {
 			return err
 		}
 	}

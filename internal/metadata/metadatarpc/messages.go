@@ -88,7 +88,7 @@ type Reply struct {
 	Outcome
 	// MapVersion is the owner's.
 	MapVersion clustermap.Version
-	// Object is the encoded object.Object that a Lookup found.
+	// Object is the index value that a Lookup found, for object.Object.UnmarshalStored.
 	Object []byte `msg:",limit=67108864"`
 	Page   *Page
 	// Writer is the access key ID that wrote Object, if Lookup.IncludeWriter is set.

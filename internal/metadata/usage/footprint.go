@@ -28,8 +28,12 @@ type Footprint struct {
 	Pieces []object.Piece
 }
 
-// ReadWrittenAt returns the write time of an encoded object.Object, without allocating.
+// ReadWrittenAt returns the write time of a stored object.Object, without allocating.
 func ReadWrittenAt(encoded []byte) (clustermap.ClusterTime, error) {
+	if object.IsCompact(encoded) {
+		writtenAt, _, err := object.ReadCompactLocation(encoded)
+		return writtenAt, err
+	}
 	var footprint Footprint
 	_, err := footprint.readHeader(encoded)
 	return footprint.WrittenAt, err
@@ -57,8 +61,13 @@ func skipValues(encoded []byte, count int) (remaining []byte, err error) {
 	return remaining, err
 }
 
-// ReadObject sets WrittenAt, Size and Pieces from an encoded object.Object. It reuses the memory of Pieces.
+// ReadObject sets WrittenAt, Size and Pieces from a stored object.Object. It reuses the memory of Pieces.
 func (f *Footprint) ReadObject(encoded []byte) error {
+	if object.IsCompact(encoded) {
+		writtenAt, piece, err := object.ReadCompactLocation(encoded)
+		f.WrittenAt, f.Size, f.Pieces = writtenAt, piece.Length, append(f.Pieces[:0], piece)
+		return err
+	}
 	var pieceCount uint32
 	remaining, err := f.readHeader(encoded)
 	if err == nil {

@@ -123,11 +123,12 @@ func FuzzFootprint(f *testing.F) {
 	encoded, err := (&object.Object{Size: 1, Pieces: []object.Piece{{Volume: 1, Length: 1}}}).MarshalMsg(nil)
 	require.NoError(f, err)
 	f.Add(encoded)
+	f.Add((&object.Object{Size: 1, WrittenAt: 2, Pieces: []object.Piece{{Volume: 3, Extent: 4, Length: 1}}}).AppendStored(nil, true))
 	f.Add([]byte{3, 1, 2, 3, 4})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var version object.Object
 		var footprint, decoded Footprint
-		if _, err := version.UnmarshalMsg(data); footprint.ReadObject(data) == nil && err == nil && len(version.Pieces) > 0 {
+		if err := version.UnmarshalStored(data); footprint.ReadObject(data) == nil && err == nil && len(version.Pieces) > 0 {
 			require.Equal(t, Footprint{WrittenAt: version.WrittenAt, Size: version.Size, Pieces: version.Pieces}, footprint)
 		}
 		if footprint = (Footprint{}); footprint.UnmarshalBinary(data) == nil {

@@ -89,7 +89,7 @@ func (c *Client) isWrongBlob(shard clustermap.ShardID, blob *metadatarpc.Entry) 
 		if errors.Is(err, object.ErrNoSuchKey) {
 			return false, nil
 		} else if err == nil {
-			_, err = current.UnmarshalMsg(reply.Object)
+			err = current.UnmarshalStored(reply.Object)
 		}
 		if err == nil {
 			digest, err = c.computeSHA256(&current)

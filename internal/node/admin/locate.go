@@ -79,7 +79,7 @@ func (c *Client) Locate(bucketName, key string) (*Location, error) {
 		return nil, fmt.Errorf("ask owner %q: %w", location.Owner, err)
 	}
 	var found object.Object
-	if _, err := found.UnmarshalMsg(reply.Object); err != nil {
+	if err := found.UnmarshalStored(reply.Object); err != nil {
 		return nil, fmt.Errorf("decode the version of %q: %w", key, err)
 	}
 	location.Version = &Version{
