@@ -133,6 +133,8 @@ func (b *BackupStatus) listWarnings(now time.Time) (warnings []string) {
 
 func (s *Status) addBackup(current *clustermap.Map) {
 	now := time.Now()
-	s.Backup = DescribeBackup(current, s.ClusterID, now)
+	if s.Backup = DescribeBackup(current, s.ClusterID, now); s.Backup != nil {
+		s.Backup.Failure = redactFailure(s.Backup.Failure)
+	}
 	s.Warnings = append(s.Warnings, s.Backup.listWarnings(now)...)
 }

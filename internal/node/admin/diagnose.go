@@ -318,7 +318,7 @@ func (s *Status) addOwnerProblems(nodes []nodeSnapshot) {
 		}
 	}
 	if len(names) > 0 && s.FindProblem(KindBackendUnavailable) == nil {
-		s.addProblem(KindOwnerErrors, names, "%s had errors in the last 5 s: %s", formatNames(names), firstFailure)
+		s.addProblem(KindOwnerErrors, names, "%s had errors in the last 5 s: %s", formatNames(names), redactFailure(firstFailure))
 	}
 }
 

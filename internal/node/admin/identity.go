@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"tenure/internal/node/config"
 )
 
 // addIdentityProblems reports the processes that were refused a name, and the settings on which the cluster and the file disagree.
@@ -37,7 +39,11 @@ func (s *Status) addIdentityProblems(source *snapshot) {
 func describeDifference(running, configured map[string]string) string {
 	var differences []string
 	for _, key := range slices.Sorted(maps.Keys(running)) {
-		if expected, found := configured[key]; found && running[key] != expected {
+		switch expected, found := configured[key]; {
+		case !found || running[key] == expected:
+		case config.IsSecret(key): // Its digest would let the reader of the status test guesses.
+			differences = append(differences, key+" differs from that of this file")
+		default:
 			differences = append(differences, fmt.Sprintf("%s is %q, and %q in this file", key, running[key], expected))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -34,6 +35,11 @@ func (c *Config) listSecrets() (secrets []secretField) {
 		}
 	}
 	return secrets
+}
+
+// IsSecret reports whether key, such as "s3.secret_key", names a secret.
+func IsSecret(key string) bool {
+	return slices.ContainsFunc(new(Config).listSecrets(), func(secret secretField) bool { return secret.key == key })
 }
 
 // getSecretsDirectory resolves cluster.secrets_directory for the configuration file at path.

@@ -52,7 +52,7 @@ func formatSetting(key string, value any) string {
 			return humanize.Comma(typed.GetValue()) + " bytes"
 		}
 	}
-	if key == "s3.secret_key" {
+	if IsSecret(key) {
 		return fmt.Sprintf("a secret with SHA-256 %.4x", sha256.Sum256(fmt.Append(nil, value)))
 	}
 	return fmt.Sprint(value)
