@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check.sh [quick|full] [content|copies|cut|identical|log|map|move|pipeline|plan|prune|quorum|retention|role|rollback|shard|version|witness]...   (default: quick, all models)
+# Usage: check.sh [quick|full] [content|copies|cut|identical|log|map|move|pipeline|plan|prune|publication|quorum|retention|role|rollback|roster|shard|version|witness]...   (default: quick, all models)
 #
 # quick checks small bounds in under two minutes; full adds the large bounds.
 # Prints one line per case. Exits with 1 if any result differs from the expected
@@ -142,6 +142,14 @@ check_prune() {
 	done
 }
 
+check_publication() {
+	check_case publication pass
+	local mutant
+	for mutant in MUTANT_{ROUND_AFTER_PUBLICATION,ROUND_BEFORE_PROPOSAL,PUT_ON_ANY_BOOT} PROBE_ROUND_FAILS; do
+		check_case publication successor_has_every_map "$mutant"
+	done
+}
+
 check_quorum() {
 	check_case quorum pass ROLLBACK
 	check_case quorum pass REPLACEMENT
@@ -197,6 +205,14 @@ check_rollback() {
 	# Faults that R32 does not cover.
 	for mutant in COMMIT_TIMEOUT SILENT_WITNESSES_SHARE_A_HOST WITNESS_ROLLED_BACK; do
 		check_case rollback holds_acknowledged_writes "PROBE_$mutant" LAST_BOOT_ID=2
+	done
+}
+
+check_roster() {
+	check_case roster pass
+	local mutant
+	for mutant in MUTANT_{SETTLE_AT_ONCE,SHORT_LIFETIME,ENTRIES_BEFORE_UPTIME,LAST_LIST_WINS,ANY_EXIT_COUNTS} PROBE_LONG_SILENCE; do
+		check_case roster finds_node "$mutant"
 	done
 }
 
@@ -265,12 +281,12 @@ check_witness() {
 	check_case witness restored_batches PROBE_SURVIVAL BATCH_COUNT=1
 }
 
-(($# > 0)) || set -- content copies cut identical log map move pipeline plan prune quorum retention role rollback shard version witness
+(($# > 0)) || set -- content copies cut identical log map move pipeline plan prune publication quorum retention role rollback roster shard version witness
 for model in "$@"; do
 	case $model in
-	content | copies | cut | identical | log | map | move | pipeline | plan | prune | quorum | retention | role | rollback | shard | version | witness) "check_$model" ;;
+	content | copies | cut | identical | log | map | move | pipeline | plan | prune | publication | quorum | retention | role | rollback | roster | shard | version | witness) "check_$model" ;;
 	*)
-		echo "unknown model '$model': expected content, copies, cut, identical, log, map, move, pipeline, plan, prune, quorum, retention, role, rollback, shard, version or witness" >&2
+		echo "unknown model '$model': expected content, copies, cut, identical, log, map, move, pipeline, plan, prune, publication, quorum, retention, role, rollback, roster, shard, version or witness" >&2
 		exit 2
 		;;
 	esac

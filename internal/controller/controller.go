@@ -40,7 +40,7 @@ type Dependencies struct {
 	Logger   *slog.Logger
 	// GetBusyTime returns the total time for which the owner's event loop has not been waiting. It is nil without a loop.
 	GetBusyTime func() time.Duration
-	// RecordChange may be nil. It tells the witnesses of a requested change before that is answered (R32), and blocks for a bounded time.
+	// RecordChange may be nil. It tells the witnesses of each proposal (R59), and of a change before that is answered (R35). It blocks for a bounded time.
 	RecordChange func()
 	// MayCreateMap, if set, reports whether a backend without a map is that of an empty cluster, and not of a restore (R51). It blocks for a bounded time.
 	MayCreateMap func() bool
@@ -131,6 +131,7 @@ func (c *Controller) runCampaign(ctx context.Context, known *clustermap.Map, rea
 		logger.Warn("election failed", "error", err)
 		return campaignResult{}
 	}
+	writer.RecordProposal = c.dependencies.RecordChange
 	elected := newTerm(c.dependencies, &c.options, c.detector, &c.counters, writer, self)
 	elected.ownership.preparer, elected.ownership.predecessors = c.preparer, c.listPredecessors(known, self)
 	result := campaignResult{endReason: elected.commitFirstMap(known)}

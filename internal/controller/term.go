@@ -266,8 +266,8 @@ func (t *term) handleRequest(request *controllerrpc.Request) (reply *controllerr
 	return nil, fmt.Errorf("%w: it holds no known operation", controllerrpc.ErrInvalidRequest)
 }
 
-// protectChange tells the witnesses of the maps so far, and then reads the backend. That read fails if the
-// maps were rolled back before the witnesses knew of them, in which case a successor serves without them (R32).
+// protectChange tells the witnesses of the published maps, and then reads the backend. That read fails if a rollback
+// has removed a publication before the witnesses knew of it, in which case a fresh map lacks the change until the next election (R32).
 func (t *term) protectChange() error {
 	if t.dependencies.RecordChange == nil {
 		return nil

@@ -19,7 +19,10 @@ func init() {
 			"func(all []Waiter) []Waiter { l.runtime.Go(func() { notifyWaiters(all, nil) }); return l.unchecked }(slices.Clone(first.waiters))").
 			setTest(simulationPackage, pauseTest),
 		newMutant(35, "no read follows the round of a change", "controller/term.go",
-			"_, _, err := mapstore.ReadHighestBallot(t.dependencies.Backend); err != nil", "err := error(nil); err != nil").setTest(simulationPackage, pauseTest),
+			"_, _, err := mapstore.ReadHighestBallot(t.dependencies.Backend); err != nil", "err := error(nil); err != nil").
+			setTest(simulationPackage, "TestChangeIsNotAcknowledgedAfterARollbackOfItsProposalOrPublication"),
+		newMutant(59, "a map is published before its round", "cluster/mapstore/writer.go", "ended.Wait(sched.Forever)", "ended.Wait(0)").
+			setTest(simulationPackage, "TestGatewayAdoptsNoMapThatARollbackHasLost"),
 		newMutant(35, "a server that is sealed after a rollback keeps waiting", "cluster/witness/publisher.go", "current != nil && isDeclined", "current != nil && false").
 			setTest(simulationPackage, "TestOwnerThatIsPausedAcrossARepairedRollbackJoinsAgain"),
 		newMutant(32, "a new boot is used although another replica set is rolled back", "backend/client/survey.go",

@@ -6,5 +6,7 @@ func init() {
 			setTest("test/identity", "TestJoinedMetadataServerExposesRollbackOfAllDisks"),
 		newMutant(47, "a keeper that has just started vouches for the roster", "cluster/roster/keeper.go", "now-k.startedAt >= settlingTime", "true").
 			setTest("internal/cluster/roster", "TestKeeperSettlesAndForgets"),
+		newMutant(47, "the exit of an earlier process hides a node", "cluster/roster/messages.go", "e.HasLeft == (e.BootID == other.BootID)",
+			"e.HasLeft || e.BootID != other.BootID").setTest("internal/cluster/roster", "TestExitIsFinalOnlyForItsProcess"),
 	)
 }

@@ -97,7 +97,7 @@ func (f *follower) callSource(current *clustermap.Map, awaited clustermap.Versio
 		awaited = max(awaited, w.callerDemand.getAwaitedVersion())
 		return awaited <= w.GetMap().Version
 	})
-	// A source that was paused across a rollback may have a map that the backend has lost, until its next read (bug 851).
+	// R59 does not cover a map whose round has failed. A source that was paused across a rollback may have such a one until its next read.
 	isSourceStale := err == nil && reply.ReadAge > w.options.PollInterval*3/2
 	if err == nil && !isSourceStale {
 		err = w.applyUpdate(&reply.Update)

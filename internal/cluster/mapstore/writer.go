@@ -31,8 +31,12 @@ var (
 
 // Writer commits maps under one ballot. After Commit fails with another error than ErrUndecodable, it must not be used again.
 type Writer struct {
-	store  backend.Backend
-	ballot string
+	// RecordProposal, if set, runs a round of the witnesses after each proposal is put (R59). It blocks for a bounded time.
+	RecordProposal func()
+
+	runtime sched.Runtime
+	store   backend.Backend
+	ballot  string
 	// current is the adopted or last committed map.
 	current *clustermap.Map
 	// unpublished leads from a published map to current.
@@ -46,7 +50,7 @@ func Elect(runtime sched.Runtime, store backend.Backend, candidate clustermap.In
 	if err != nil {
 		return nil, err
 	}
-	writer := &Writer{store: store, current: new(clustermap.Map)}
+	writer := &Writer{runtime: runtime, store: store, current: new(clustermap.Map)}
 	writer.ballot = backend.EncodeDescending(counter+1) + "-" + backend.EncodeDescending(uint64(candidate))
 	if err := putWithRetries(store, ballotPrefix+writer.ballot, envelope.Wrap(formatVersion)); err != nil {
 		return nil, err
@@ -54,7 +58,7 @@ func Elect(runtime sched.Runtime, store backend.Backend, candidate clustermap.In
 	if known != nil {
 		writer.current = known
 	}
-	if err := writer.adoptHighestProposal(runtime); err != nil {
+	if err := writer.adoptHighestProposal(); err != nil {
 		return nil, fmt.Errorf("adopt the highest proposal: %w", err)
 	}
 	return writer, nil
@@ -72,7 +76,7 @@ func ReadHighestBallot(store backend.Backend) (counter uint64, candidate cluster
 	return counter, clustermap.IncarnationID(incarnation), errors.Join(counterErr, err)
 }
 
-func (w *Writer) adoptHighestProposal(runtime sched.Runtime) error {
+func (w *Writer) adoptHighestProposal() error {
 	proposal, err := listFirstKey(w.store, proposalPrefix)
 	if err != nil {
 		return err
@@ -88,7 +92,7 @@ func (w *Writer) adoptHighestProposal(runtime sched.Runtime) error {
 	if proposal == "" || w.unpublished[len(w.unpublished)-1].Version < w.current.Version {
 		return fmt.Errorf("no listed proposal reaches published version=%d: %w", w.current.Version, backend.ErrMissing)
 	}
-	w.current, _, err = resolveRecord(runtime, w.store, w.current, w.unpublished)
+	w.current, _, err = resolveRecord(w.runtime, w.store, w.current, w.unpublished)
 	return err
 }
 
@@ -115,18 +119,33 @@ func (w *Writer) Commit(next *clustermap.Map) error {
 	if err := putWithRetries(w.store, w.formatProposalKey(next.Version), value); err != nil {
 		return err
 	}
+	waitForRound := w.startRound()
 	highest, err := listFirstKey(w.store, ballotPrefix)
-	if err != nil {
+	if waitForRound(); err != nil {
 		return err
 	}
 	if highest != w.ballot {
 		return ErrDeposed
 	}
+	// This put fails if a rollback has removed the proposal before the witnesses knew of it (R32).
 	if err := putWithRetries(w.store, formatVersionKey(mapPrefix, next.Version), value); err != nil {
 		return err
 	}
 	w.current, w.unpublished = next, nil
 	return nil
+}
+
+// startRound calls RecordProposal in the background, so that a commit waits only for the slower of that and the list of the ballots.
+func (w *Writer) startRound() (wait func()) {
+	if w.RecordProposal == nil {
+		return func() {}
+	}
+	ended := w.runtime.NewSignal()
+	w.runtime.Go(func() {
+		w.RecordProposal()
+		ended.Notify()
+	})
+	return func() { ended.Wait(sched.Forever) }
 }
 
 func (w *Writer) formatProposalKey(version clustermap.Version) string {

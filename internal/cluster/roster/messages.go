@@ -52,10 +52,10 @@ type List struct {
 	IsSettled bool
 }
 
-// supersedes reports whether e is a later announcement than other, which has the same address.
+// supersedes reports whether e replaces other, which has the same address. An exit ends only the entry of its own process, since it may arrive late.
 func (e *Entry) supersedes(other *Entry) bool {
-	if e.BootID == other.BootID && e.HasLeft != other.HasLeft {
-		return e.HasLeft
+	if e.HasLeft != other.HasLeft {
+		return e.HasLeft == (e.BootID == other.BootID)
 	}
 	return e.Age <= other.Age
 }

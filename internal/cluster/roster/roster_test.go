@@ -46,6 +46,8 @@ func TestExitIsFinalOnlyForItsProcess(t *testing.T) {
 	require.Equal(t, []Entry{newEntry("a:1", 1, true)}, k.buildList().Entries)
 	require.NoError(t, k.storeEntry(newEntry("a:1", 2, false)))
 	require.Equal(t, []Entry{newEntry("a:1", 2, false)}, k.buildList().Entries)
+	require.NoError(t, k.storeEntry(newEntry("a:1", 1, true)))
+	require.Equal(t, []Entry{newEntry("a:1", 2, false)}, k.buildList().Entries, "the exit of the earlier process has arrived late")
 }
 
 func TestKeeperIsBoundedWithoutReaders(t *testing.T) {
