@@ -23,6 +23,9 @@ HTTP_CLIENT_TOOLS ?= $(CURDIR)/.tools/clients-http
 BUILD_TOOLS ?= $(CURDIR)/.tools/clients-build
 HELM_TOOLS ?= $(CURDIR)/.tools/helm
 ARCHIVE_TOOLS ?= $(CURDIR)/.tools/clients-archive
+# The commit of the release whose cluster version is clusterversion.Oldest. test/upgrade rolls from it.
+PREVIOUS_RELEASE := dfb4f638
+PREVIOUS_BINARY := $(CURDIR)/.tools/tenure-$(PREVIOUS_RELEASE)
 BUILD_TOOL_PATH = $(BUILD_TOOLS)/npm/bin:$(BUILD_TOOLS)/bazel/bin:$(BUILD_TOOLS)/nix/bin:$(BUILD_TOOLS)/turbo/bin
 
 .PHONY: test-bazel-remote test-integration test-simulation test-clusters test-scenarios test-race-units test-race-simulation test-race-clusters
@@ -40,8 +43,8 @@ test-integration: test-simulation test-clusters test-scenarios ## Run the whole 
 test-simulation: ## Run the tests under internal/ with all of their seeds
 	go test -timeout 30m ./internal/... ./clients/... $(STATIC_TEST_PACKAGES)
 
-test-clusters: ## Run the tests of real clusters, apart from the fault suite
-	go test $(TEST_PARALLELISM) -timeout 30m -skip '$(EXCLUSIVE_TESTS)' $(CLUSTER_TEST_PACKAGES)
+test-clusters: $(PREVIOUS_BINARY) ## Run the tests of real clusters, apart from the fault suite
+	TENURE_PREVIOUS_BINARY=$< go test $(TEST_PARALLELISM) -timeout 30m -skip '$(EXCLUSIVE_TESTS)' $(CLUSTER_TEST_PACKAGES)
 	go test -run '$(EXCLUSIVE_TESTS)' ./test/s3
 
 test-scenarios: ## Run each scenario of the fault suite once on each backend
@@ -160,6 +163,10 @@ $(HELM_TOOLS)/installed:
 $(ARCHIVE_TOOLS)/installed:
 	micromamba create -y -q -p $(ARCHIVE_TOOLS) -c conda-forge minio-server=2025.01.20.14.49.07
 	touch $@
+
+$(PREVIOUS_BINARY):
+	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $(PREVIOUS_RELEASE) | tar -x -C "$$source" && \
+		CGO_ENABLED=0 go build -C "$$source" -trimpath -buildvcs=false -o $@ ./cmd/tenure
 
 $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

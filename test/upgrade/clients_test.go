@@ -27,13 +27,16 @@ import (
 )
 
 const (
-	bucketName    = "upgrade"
-	writerCount   = 12
-	writeInterval = 50 * time.Millisecond
+	bucketName = "upgrade"
+	// jobBucketName has three copies, and a job writes to it.
+	jobBucketName = "registry"
+	// The writers after the administrator's are the job's.
+	administratorWriterCount, writerCount = 12, 16
+	writeInterval                         = 50 * time.Millisecond
 )
 
 // newBalancedClient returns an SDK client with the default retries. It dials the gateways in turn until one accepts, as for a name with all their addresses.
-func (f *fixture) newBalancedClient() *s3.Client {
+func (f *fixture) newBalancedClient(edits ...func(*s3.Options)) *s3.Client {
 	var dialCount atomic.Int64
 	endpoints := f.GetEndpoints()
 	dialGateway := func(ctx context.Context, network, _ string) (connection net.Conn, err error) {
@@ -42,31 +45,36 @@ func (f *fixture) newBalancedClient() *s3.Client {
 		}
 		return connection, err
 	}
-	return sdktest.NewClient(f.Cluster, 0, func(options *s3.Options) {
+	return sdktest.NewClient(f.Cluster, 0, append(edits, func(options *s3.Options) {
 		options.HTTPClient = awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
 			transport.Proxy, transport.DialContext = nil, dialGateway
 		})
-	})
+	})...)
 }
 
 // startWriters replaces and reads keys that each have one writer, so every request must succeed. stopWriters returns the number of requests.
-func (f *fixture) startWriters() (stopWriters func() int64) {
+func (s *clientState) startWriters() (stopWriters func() int64) {
 	var requestCount atomic.Int64
 	var isStopped atomic.Bool
 	var running sync.WaitGroup
-	client := f.newBalancedClient()
+	administrator := s.newBalancedClient()
+	job := s.newBalancedClient(s.startJob(administrator))
 	for index := range writerCount {
+		client, bucket := administrator, bucketName
+		if index >= administratorWriterCount {
+			client, bucket = job, jobBucketName
+		}
 		running.Go(func() {
-			input := s3.PutObjectInput{Bucket: aws.String(bucketName), Key: aws.String(fmt.Sprint("writer/", index)), IfNoneMatch: aws.String("*")}
+			input := s3.PutObjectInput{Bucket: &bucket, Key: aws.String(fmt.Sprint("writer/", index)), IfNoneMatch: aws.String("*")}
 			for ; !isStopped.Load(); time.Sleep(writeInterval) {
 				expected := fmt.Sprint("body ", requestCount.Add(2))
 				input.Body = strings.NewReader(expected)
 				written, err := client.PutObject(context.Background(), &input)
-				if !assert.NoError(f.t, err) {
+				if !assert.NoError(s.t, err) {
 					return
 				}
-				actual, err := readObject(client, *input.Key)
-				if !assert.NoError(f.t, err) || !assert.Equal(f.t, expected, actual) {
+				actual, err := readObject(client, bucket, *input.Key)
+				if !assert.NoError(s.t, err) || !assert.Equal(s.t, expected, actual) {
 					return
 				}
 				input.IfNoneMatch, input.IfMatch = nil, written.ETag
@@ -78,12 +86,12 @@ func (f *fixture) startWriters() (stopWriters func() int64) {
 		running.Wait()
 		return requestCount.Load()
 	}
-	f.t.Cleanup(func() { stopWriters() })
+	s.t.Cleanup(func() { stopWriters() })
 	return stopWriters
 }
 
-func readObject(client *s3.Client, key string) (string, error) {
-	read, err := client.GetObject(context.Background(), &s3.GetObjectInput{Bucket: aws.String(bucketName), Key: &key})
+func readObject(client *s3.Client, bucket, key string) (string, error) {
+	read, err := client.GetObject(context.Background(), &s3.GetObjectInput{Bucket: &bucket, Key: &key})
 	if err != nil {
 		return "", err
 	}
@@ -102,15 +110,30 @@ type clientState struct {
 	*fixture
 	issuer  *oidctest.Issuer
 	roleARN string
+	// names has the name of the state of each gateway and stage.
+	names []string
 	// checks each use the state of one gateway and stage through another client.
 	checks []func(client *s3.Client)
 }
 
 func (f *fixture) newClientState() *clientState {
 	state := &clientState{fixture: f, issuer: oidctest.Start(f.t)}
-	state.roleARN = strings.TrimSpace(f.requireCommand(f.previous, "role", "create", "reader", "--audience", "tenure", "--issuer", state.issuer.URL,
-		"--subject", "repo:example/app:pull_request", "--claim", "repository_id=74", "--job-claim", "run_id", "--read", bucketName))
+	f.NewClient(jobBucketName)
+	f.requireCommand(f.previous, "bucket", "set", jobBucketName, "--copies", "3")
+	state.roleARN = strings.TrimSpace(f.requireCommand(f.previous, "role", "create", "builder", "--audience", "tenure", "--issuer", state.issuer.URL,
+		"--subject", "repo:example/app:pull_request", "--claim", "repository_id=74", "--job-claim", "run_id", "--read", bucketName,
+		"--read", jobBucketName, "--write", jobBucketName))
 	return state
+}
+
+// startJob gets a session token from the gateway of client, and returns the option that signs with it.
+func (s *clientState) startJob(client *s3.Client) func(*s3.Options) {
+	options := client.Options()
+	exchange := sts.New(sts.Options{Region: options.Region, BaseEndpoint: options.BaseEndpoint, HTTPClient: options.HTTPClient})
+	token := identityToken(s.issuer.CreateToken(oidctest.NewGitHubClaims("7", "100")))
+	session, err := stscreds.NewWebIdentityRoleProvider(exchange, s.roleARN, token).Retrieve(s.t.Context())
+	require.NoError(s.t, err)
+	return func(options *s3.Options) { options.Credentials = credentials.StaticCredentialsProvider{Value: session} }
 }
 
 // exchangeState adds state through each gateway, and then uses all state so far through each.
@@ -119,6 +142,7 @@ func (s *clientState) exchangeState() {
 	for index := range s.GetEndpoints() {
 		clients = append(clients, sdktest.NewClient(s.Cluster, index))
 		name := fmt.Sprint("state-", len(s.checks))
+		s.names = append(s.names, name)
 		s.addRequests(clients[index], name)
 		s.addUpload(clients[index], name)
 		s.addTokens(clients[index], name)
@@ -180,7 +204,7 @@ func (s *clientState) addUpload(first *s3.Client, name string) {
 			MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: aws.Int32(1), ETag: part.ETag}}},
 		}, s3.WithAPIOptions(smithyhttp.SetHeaderValue("Idempotency-Key", name)))
 		require.NoError(s.t, err)
-		content, err := readObject(client, *key)
+		content, err := readObject(client, bucketName, *key)
 		require.NoError(s.t, err)
 		require.Equal(s.t, name, content)
 	})
@@ -188,17 +212,14 @@ func (s *clientState) addUpload(first *s3.Client, name string) {
 
 // addTokens follows addRequests, whose objects it lists and reads.
 func (s *clientState) addTokens(first *s3.Client, name string) {
-	ctx, options := s.t.Context(), first.Options()
+	ctx := s.t.Context()
 	listing := s3.ListObjectsV2Input{Bucket: aws.String(bucketName), Prefix: aws.String(name + "/"), MaxKeys: aws.Int32(1)}
 	page, err := first.ListObjectsV2(ctx, &listing)
 	require.NoError(s.t, err)
 	listing.ContinuationToken = page.NextContinuationToken
-	exchange := sts.New(sts.Options{Region: options.Region, BaseEndpoint: options.BaseEndpoint, HTTPClient: options.HTTPClient})
-	token := identityToken(s.issuer.CreateToken(oidctest.NewGitHubClaims("7", "100")))
-	session, err := stscreds.NewWebIdentityRoleProvider(exchange, s.roleARN, token).Retrieve(ctx)
-	require.NoError(s.t, err)
+	withSession := s.startJob(first)
 	s.checks = append(s.checks, func(client *s3.Client) {
-		page, err := client.ListObjectsV2(ctx, &listing, func(options *s3.Options) { options.Credentials = credentials.StaticCredentialsProvider{Value: session} })
+		page, err := client.ListObjectsV2(ctx, &listing, withSession)
 		require.NoError(s.t, err)
 		require.Len(s.t, page.Contents, 1)
 		require.Equal(s.t, name+"/b", *page.Contents[0].Key)

@@ -27,7 +27,7 @@ import (
 )
 
 var previousBinary = flag.String("previous-binary", os.Getenv("TENURE_PREVIOUS_BINARY"),
-	"the absolute path of the previous release, from which to roll to this tree; the default is from this tree to a build that claims the next version")
+	"the absolute path of the previous release, from which to roll to this tree; the default is this tree, limited to the previous version")
 
 const (
 	rangeVariable = "TENURE_TEST_CLUSTER_VERSIONS"
@@ -53,24 +53,23 @@ type fixture struct {
 }
 
 // buildVersionedRelease returns a function that gives this tree any range of versions.
-func buildVersionedRelease(t *testing.T) func(minVersion clusterversion.Version) release {
+func buildVersionedRelease(t *testing.T) func(minVersion, maxVersion clusterversion.Version) release {
 	path := filepath.Join(t.TempDir(), "tenure")
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", path,
 		"-ldflags=-w -X tenure/internal/platform/clusterversion.rangeVariable="+rangeVariable, "tenure/cmd/tenure").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	return func(minVersion clusterversion.Version) release {
-		return release{[]string{"env", fmt.Sprintf("%s=%d-%d", rangeVariable, minVersion, minVersion+1), path}, minVersion + 1}
+	return func(minVersion, maxVersion clusterversion.Version) release {
+		return release{[]string{"env", fmt.Sprintf("%s=%d-%d", rangeVariable, minVersion, maxVersion), path}, maxVersion}
 	}
 }
 
 func startFixture(t *testing.T, options localcluster.Options) *fixture {
 	f, newRelease := &fixture{t: t}, buildVersionedRelease(t)
-	f.previous, f.next = release{[]string{clustertest.BuildExecutable(t)}, clusterversion.Latest}, newRelease(clusterversion.Latest)
-	if *previousBinary != "" {
-		require.Less(t, clusterversion.Oldest, clusterversion.Latest, "this tree has no version of its own; raise clusterversion.Latest")
-		f.previous, f.next = release{[]string{*previousBinary}, clusterversion.Oldest}, f.previous
+	if f.previous = newRelease(clusterversion.Oldest, clusterversion.Oldest); *previousBinary != "" {
+		f.previous.command = []string{*previousBinary}
 	}
-	f.afterNext = newRelease(f.next.maxVersion)
+	f.next = release{[]string{clustertest.BuildExecutable(t)}, clusterversion.Latest}
+	f.afterNext = newRelease(clusterversion.Latest, clusterversion.Latest+1)
 	options.OnExit = func(exited *process, err error) {
 		if _, mayExit := f.mayExit.Load(exited); !mayExit {
 			t.Errorf("%s exited unexpectedly: %v\n%s", exited.Name, err, exited.ReadLogTail(30))

@@ -49,7 +49,7 @@ func (f *fixture) listNodesByHost() (order []*process) {
 
 func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{Gateways: 3, Configure: func(settings *config.Config) {
+	f := startFixture(t, localcluster.Options{Gateways: 3, StorageServers: 4, Configure: func(settings *config.Config) {
 		settings.Cluster.ShardCount, settings.Cluster.VolumeSize, settings.S3.CacheSize = 12, "1MiB", "0"
 		settings.Collection.Interval, settings.Collection.GracePeriod = "500ms", "1s"
 	}})
@@ -68,7 +68,8 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	}
 	verifier, err := verify.Start(t.Context(), f.NewClient(bucketName), options)
 	require.NoError(t, err)
-	stopWriters, state, order := f.startWriters(), f.newClientState(), f.listNodesByHost()
+	state, order := f.newClientState(), f.listNodesByHost()
+	stopWriters, backup := state.startWriters(), state.startBackup()
 	reversed := slices.Clone(order)
 	slices.Reverse(reversed)
 	state.exchangeState()
@@ -82,6 +83,7 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	f.requireRefusal(f.previous, "cannot finalize", "upgrade", "finalize", "--yes")
 	f.requireFormat(f.previous.maxVersion)
 	f.waitForVersionMetrics(f.previous.maxVersion, f.next)
+	backup.requirePreviousForms()
 
 	verifier.RecordEvent("back")
 	f.rollCluster(order, f.previous, f.next, [2]string{"backend-3", "gateway-1"}, state)
@@ -90,6 +92,7 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 
 	verifier.RecordEvent("forward again")
 	f.rollCluster(reversed, f.next, f.next, [2]string{"storage-2", "metadata-3"}, state)
+	backup.requirePreviousForms()
 
 	verifier.RecordEvent("finalize")
 	require.True(t, f.readUpgrade(f.next).CanFinalize)
@@ -101,6 +104,7 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 		f.restartNode(p, f.next, f.next)
 	}
 	state.exchangeState()
+	backup.requireBothForms()
 
 	requestCount, report := stopWriters(), verifier.Finish(t.Context())
 	t.Logf("%d SDK requests\n%s", requestCount, report.FormatText())
