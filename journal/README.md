@@ -16,6 +16,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Peer health, resends and the relay](peer-health.md)
 - [Distributing the cluster map](map-distribution.md)
 - [Liveness in a cluster of 1,000 processes](large-clusters.md)
+- [The control plane on 1,000 machines](thousand-machines.md)
 - [Administrative changes](administrative-changes.md)
 - [The takeover after an election in a large cluster](takeover-after-election.md)
 - [A change of the map costs only what changed](map-changes.md)

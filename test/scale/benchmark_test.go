@@ -28,7 +28,8 @@ import (
 
 var (
 	processCounts    = flag.String("processes", "100 300 1000", "the cluster sizes, in ascending order and separated by spaces; each is at least 100")
-	holdDuration     = flag.Duration("hold", 5*time.Second, "how long the controller must keep its role while idle, and again under load")
+	holdDuration     = flag.Duration("hold", 5*time.Second, "how long the controller must keep its role under load")
+	idleDuration     = flag.Duration("idle", 5*time.Second, "how long the controller must keep its role before the load")
 	gatewayBatchSize = flag.Int("gateway-batch", 0, "start the gateways last, so many at a time; 0 starts all processes at once")
 	createRate       = flag.Int("rate", 1000, "the creates per second of the load")
 	metadataQuota    = flag.Int("metadata-quota", 0, "the percentage of a core that each metadata server gets once the cluster has formed; 0 sets no limit")
@@ -107,7 +108,7 @@ func measureCluster(b *testing.B, processCount int) map[string]float64 {
 	before := cluster.WaitForBalance()
 	measureIdleCost(b, cluster, figures)
 	measureStatus(cluster, figures)
-	measureCost(b, cluster, figures, "loaded", func() { measureRepair(b, cluster, figures) })
+	measureCost(b, cluster, figures, "loaded", *holdDuration, func() { measureRepair(b, cluster, figures) })
 	after := cluster.WaitForBalance()
 	b.Logf("before the fault: %v\n%s", figures, listDecisions(b, cluster))
 	require.Equal(b, []any{before.Controller, before.Planner, before.Terms}, []any{after.Controller, after.Planner, after.Terms})
@@ -129,8 +130,8 @@ func startInBatches(cluster *clustertest.Cluster) {
 	cluster.Processes = all
 }
 
-// measureCost adds the figures of the time for which action runs, which is at least holdDuration.
-func measureCost(b *testing.B, cluster *clustertest.Cluster, figures map[string]float64, phase string, action func()) {
+// measureCost adds the figures of the time for which action runs, which is at least minDuration.
+func measureCost(b *testing.B, cluster *clustertest.Cluster, figures map[string]float64, phase string, minDuration time.Duration, action func()) {
 	const controllerRole, frameMetric = "controller", "tenure_rpc_sent_frames_total"
 	controller := cluster.FindController()
 	var processes []bench.Process
@@ -157,7 +158,7 @@ func measureCost(b *testing.B, cluster *clustertest.Cluster, figures map[string]
 	initialCounts, start := readCounters(), time.Now()
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
-		for role, used := range bench.SampleUsage(b.Context(), processes, start, start.Add(*holdDuration)).Usage {
+		for role, used := range bench.SampleUsage(b.Context(), processes, start, start.Add(minDuration)).Usage {
 			figures[phase+"-cores"] += used.Cores
 			figures[phase+"-"+role+"-cores"] = used.Cores
 		}
@@ -209,7 +210,7 @@ func runLoad(b *testing.B, cluster *clustertest.Cluster, duration time.Duration,
 }
 
 func measureIdleCost(b *testing.B, cluster *clustertest.Cluster, figures map[string]float64) {
-	measureCost(b, cluster, figures, "idle", func() {})
+	measureCost(b, cluster, figures, "idle", *idleDuration, func() {})
 	figures["idle-connections"], figures["idle-max-connections"] = countConnections(b, cluster)
 	figures["idle-GB"] = sumMemory(b, cluster) / 1e9
 	current, err := cluster.GetAdminClient().ReadMap()
