@@ -14,6 +14,10 @@ import (
 
 // This file collects the evidence for a running metadata server, and passes it to rollback.CheckHistory (R32).
 
+// maxFetchCount bounds the calls of fetchRecords that are in flight. A starting node opens a connection for each. Hundreds at once would
+// delay each other beyond callTimeout, and each late one would cause a probe and a search for relays, which open further connections.
+const maxFetchCount = 16
+
 var errNoMap = errors.New("the metadata server has no cluster map yet")
 
 // installEvidenceReader makes the Client check each new boot. The reader of the start check, if any, stays in use until the Watcher has a map.
@@ -84,10 +88,10 @@ func (p *Publisher) collectWitnessRecords(current *clustermap.Map, members ...rp
 	return evidence
 }
 
-// fetchRecords calls peers at once, and returns nil for one that does not answer.
+// fetchRecords returns nil for a peer that does not answer.
 func fetchRecords(endpoint rpc.Endpoint, method rpc.Method[rpc.Empty, Record], peers []rpc.Peer) []*Record {
 	records := make([]*Record, len(peers))
-	_ = sched.RunParallel(endpoint.Runtime, len(peers), len(peers), func(index int) error {
+	_ = sched.RunParallel(endpoint.Runtime, len(peers), maxFetchCount, func(index int) error {
 		if record, err := method.Call(endpoint, peers[index], callTimeout, &rpc.Empty{}); err == nil {
 			records[index] = record
 		}
