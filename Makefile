@@ -29,10 +29,13 @@ PREVIOUS_BINARY := $(CURDIR)/.tools/tenure-$(PREVIOUS_RELEASE)
 BUILD_TOOL_PATH = $(BUILD_TOOLS)/npm/bin:$(BUILD_TOOLS)/bazel/bin:$(BUILD_TOOLS)/nix/bin:$(BUILD_TOOLS)/turbo/bin
 
 .PHONY: test-bazel-remote test-integration test-simulation test-clusters test-scenarios test-race-units test-race-simulation test-race-clusters
-.PHONY: test-chart test-known-issues test-clients test-faults simulate test-mutants release test-release test-models bench build build-race test test-race lint format generate check-generated fuzz clean help
+.PHONY: test-chart test-known-issues test-clients test-faults simulate test-mutants release test-release test-models bench build build-previous build-race test test-race lint format generate check-generated fuzz clean help
 
 build: ## Build bin/tenure
 	CGO_ENABLED=0 go build -trimpath -o bin/tenure ./cmd/tenure
+
+build-previous: $(PREVIOUS_BINARY) ## Build the previous release, and print its path
+	@echo $<
 
 test: ## Run the unit tests, a slice of the simulation, and one real cluster
 	go test -short -p $$(($(WORKERS) + 2)) $$(go list ./internal/... ./clients/... | grep -Evx 'tenure/internal/(backend|simulation)') $(STATIC_TEST_PACKAGES)
