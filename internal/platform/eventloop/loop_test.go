@@ -55,7 +55,7 @@ func TestNoNotificationIsLost(t *testing.T) {
 			group.Go(func() error {
 				for round := range roundCount {
 					if round%100 == 99 {
-						time.Sleep(2 * parkAfter)
+						time.Sleep(maxCredit + maxRawWait)
 					}
 					if request.Notify(); !reply.Wait(time.Minute) {
 						return io.ErrNoProgress
@@ -77,7 +77,7 @@ func TestParkedLoopWakesForADescriptor(t *testing.T) {
 	handled := pool.NewSignal()
 	require.NoError(t, pool.GetLoop().WatchDescriptor(descriptor, handled.Notify))
 	for range 3 {
-		time.Sleep(3 * parkAfter)
+		time.Sleep(maxCredit + maxRawWait)
 		_, err = unix.Write(descriptor, []byte{1, 0, 0, 0, 0, 0, 0, 0})
 		require.NoError(t, err)
 		require.True(t, handled.Wait(time.Minute))
@@ -149,8 +149,8 @@ func TestLoopKeepsItsProcessorOnlyWhileTurnsAreFrequent(t *testing.T) {
 	pool := startPool(t)
 	loop, holdsProcessor := pool.GetLoop(), make(chan bool, 2)
 	pool.GoOnLoop(func() {
-		for _, turnCount := range []int{minBusyTurnCount / 4, 100 * minBusyTurnCount} {
-			pool.Sleep(3 * parkAfter)
+		for _, turnCount := range []int{4, 1600} {
+			pool.Sleep(maxCredit)
 			hasHeld := false
 			for range turnCount {
 				loop.current.Load().endTurn()

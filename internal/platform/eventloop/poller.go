@@ -17,11 +17,8 @@ import (
 
 const (
 	maxEventsPerPoll = 256
-	// parkAfter is the idle time after which a loop gives up its thread.
-	parkAfter = 10 * time.Millisecond
-	// minBusyTurnCount is the number of turns, each within parkAfter of the previous, from which a loop keeps its thread.
-	// Keeping it for one exchange of messages would only wake more threads.
-	minBusyTurnCount = 16
+	// maxRawWait limits a wait that keeps the thread. Go would end a longer one by a signal.
+	maxRawWait = 10 * time.Millisecond
 	// yieldInterval is below the 10 ms after which Go preempts a goroutine, with a signal and a wake-up of a second thread.
 	yieldInterval = 4 * time.Millisecond
 )
@@ -59,11 +56,10 @@ type poller struct {
 	gateConnection syscall.RawConn
 	checkGate      func(uintptr) bool
 
-	holdsProcessor               bool
-	maxHolderCount               int32
-	lastEventTime, lastYieldTime time.Duration
-	// turnCount counts the turns since the loop was last idle for parkAfter.
-	turnCount int
+	holdsProcessor bool
+	maxHolderCount int32
+	lastYieldTime  time.Duration
+	activity       activityMeter
 }
 
 func newPoller() (*poller, error) {
@@ -113,38 +109,34 @@ func (p *poller) interrupt() {
 // waitForEvents returns the events that are ready within timeout. It may return early.
 func (p *poller) waitForEvents(now, timeout time.Duration) (events []unix.EpollEvent) {
 	switch wasHolding := p.holdsProcessor; {
-	case p.isBusy() && now-p.lastEventTime < parkAfter && p.acquireProcessor():
+	case p.activity.updateState(now) && p.acquireProcessor():
 		if !wasHolding {
 			p.yieldToGoroutines()
 		} else if now-p.lastYieldTime >= yieldInterval {
 			p.lastYieldTime = now
 			yieldProcessor()
 		}
-		events = p.readEvents(p.descriptor, min(timeout, parkAfter))
+		events = p.readEvents(p.descriptor, min(timeout, maxRawWait))
 	case timeout == 0:
 		p.yieldToGoroutines()
 		events = p.readEvents(p.descriptor, 0)
 	default:
 		p.releaseProcessor()
 		yieldProcessor() // The gate may be ready already, and other goroutines need their turn.
-		if now += p.park(timeout); now-p.lastEventTime >= parkAfter {
-			p.turnCount = 0
-		}
+		p.activity.updateState(now + p.park(timeout))
 		p.yieldToGoroutines()
 		events = p.readEvents(p.descriptor, 0)
 	}
 	if len(events) > 0 || timeout == 0 {
-		p.lastEventTime, p.turnCount = now, min(p.turnCount+1, minBusyTurnCount)
+		p.activity.recordTurn()
 	}
 	return events
 }
 
-func (p *poller) isBusy() bool { return p.turnCount >= minBusyTurnCount }
-
 // yieldToGoroutines wakes another thread only for a busy loop. Its own thread may be the one that waited in Go's poller, and may
 // never return there. Without another, only Go's monitor thread would wake the parked loops, after 10 to 20 ms.
 func (p *poller) yieldToGoroutines() {
-	if p.isBusy() {
+	if p.activity.isBusy {
 		runtime.Gosched()
 	} else {
 		yieldProcessor()
