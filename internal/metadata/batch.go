@@ -12,12 +12,8 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-const (
-	// maxBlockedTime is how long a call that waits for a backend read, or for its key's turn, may delay the reply to its batch.
-	maxBlockedTime = 30 * time.Millisecond
-	// maxPooledCallCount limits the calls that a batch keeps for its next use.
-	maxPooledCallCount = 256
-)
+// maxPooledCallCount limits the calls that a batch keeps for its next use.
+const maxPooledCallCount = 256
 
 // deferredReply is never modified.
 var deferredReply = metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: metadatarpc.StatusDeferred}}
@@ -28,8 +24,9 @@ type batchSlot struct {
 	request metadatarpc.Request
 	write   metadatarpc.Write
 	lookup  metadatarpc.Lookup
-	// isBlocked is set while the call waits for anything but the log. inboundBatch.mutex guards it.
+	// isBlocked is set while the call waits for anything but the log, which it began at blockedAt. inboundBatch.mutex guards both.
 	isBlocked bool
+	blockedAt time.Duration
 }
 
 // reset keeps the slices that no decision retains, so that decoding reuses them.
@@ -46,6 +43,7 @@ func (s *batchSlot) reset() {
 type inboundBatch struct {
 	runtime   sched.Runtime
 	responder rpc.Responder
+	waits     *waitMeter
 	// message.Requests points into slots.
 	message metadatarpc.Batch
 	slots   []*batchSlot
@@ -70,7 +68,7 @@ func (s *Server) handleBatch(message []byte, attachment *buffer.Buffer, responde
 		return
 	}
 	slots := b.slots[:len(b.message.Requests)]
-	b.runtime, b.responder, b.pendingCount = s.Endpoint.Runtime, responder, len(slots)+1
+	b.runtime, b.responder, b.waits, b.pendingCount = s.Endpoint.Runtime, responder, &s.batchWaits, len(slots)+1
 	b.reply.Replies = append(b.reply.Replies[:0], make([]*metadatarpc.Reply, len(slots))...)
 	for _, slot := range slots {
 		s.startCall(&slot.call)
@@ -134,7 +132,7 @@ func (b *inboundBatch) release() {
 	if len(b.slots) > maxPooledCallCount {
 		b.slots, b.message.Requests, b.reply.Replies = append([]*batchSlot(nil), b.slots[:maxPooledCallCount]...), nil, nil
 	}
-	b.runtime, b.responder, b.answered = nil, nil, nil
+	b.runtime, b.responder, b.waits, b.answered = nil, nil, nil, nil
 	batchPool.Put(b)
 }
 
@@ -142,17 +140,25 @@ func (b *inboundBatch) release() {
 func (b *inboundBatch) setBlocked(call *inboundCall, isBlocked bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.slots[call.batchIndex].isBlocked = isBlocked; b.answered == nil {
+	slot, now := b.slots[call.batchIndex], b.runtime.Now()
+	if isBlocked {
+		slot.blockedAt = now
+	} else if slot.isBlocked {
+		b.waits.recordWait(slot.blockedAt, now)
+	}
+	if slot.isBlocked = isBlocked; b.answered == nil {
 		b.answered = b.runtime.NewSignal()
 		b.runtime.GoOnLoop(b.deferBlockedCalls)
 	}
 }
 
-// deferBlockedCalls answers the calls that are still blocked after maxBlockedTime, so that a slow read delays only its own key.
+// deferBlockedCalls answers the calls that are still blocked when that is overdue, so that a slow read delays only its own key.
 func (b *inboundBatch) deferBlockedCalls() {
-	if b.answered.Wait(maxBlockedTime) {
-		b.release()
-		return
+	for startTime := b.runtime.Now(); !b.waits.isOverdue(startTime, b.runtime.Now()); {
+		if b.answered.Wait(maxBlockedTime) {
+			b.release()
+			return
+		}
 	}
 	deferredCount := 0
 	b.mutex.Lock()

@@ -23,7 +23,7 @@
 // the patches of a group as one decision.
 //
 // A request of a batch that would wait for a map or a handoff, or that a read blocks for
-// maxBlockedTime, gets StatusDeferred. Its gateway sends it again alone.
+// much longer than others (waitMeter), gets StatusDeferred. Its gateway sends it again alone.
 //
 // # The path of a read
 //
