@@ -43,6 +43,8 @@ type GetOptions struct {
 	// Offset and Length select a byte range, which is clipped to the value. A
 	// Length of 0 selects the rest of it. A range requires KnownToExist.
 	Offset, Length int
+	// Allocate, if set, may be called once for the memory of the value that Get returns.
+	Allocate func(size int) []byte
 }
 
 // ClipValue returns the range of value that Offset and Length, which are not negative, select.

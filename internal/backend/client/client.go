@@ -249,5 +249,9 @@ func (c *Client) Get(partition backend.Partition, key string, options backend.Ge
 	if backendrpc.ComputeChecksum(winner.Data.GetBytes()) != winner.Stamp.Checksum {
 		return nil, false, fmt.Errorf("%w: received value of key %q fails its checksum", backendrpc.ErrCorrupt, key)
 	}
-	return bytes.Clone(winner.Data.GetBytes()), true, nil
+	value := winner.Data.GetBytes()
+	if options.Allocate != nil {
+		return append(options.Allocate(len(value))[:0], value...), true, nil
+	}
+	return bytes.Clone(value), true, nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/FastFilter/xorfilter"
 
 	"tenure/internal/backend"
+	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/sched"
 )
 
@@ -49,9 +50,9 @@ func (x *Index) newRun(record runRecord) *run {
 func (r *runRecord) getValueCount() uint32 { return r.SummaryNumbers[len(r.SummaryNumbers)-1] + 1 }
 
 // readValue returns length bytes at offset of the run's value with the given number, or all of it if length is 0.
-func (r *run) readValue(number uint32, offset, length int, background bool) ([]byte, error) {
+func (r *run) readValue(number uint32, offset, length int, options backend.GetOptions) ([]byte, error) {
 	key := getValueKey(r.Name, number)
-	options := backend.GetOptions{KnownToExist: true, Background: background, Offset: offset, Length: length}
+	options.KnownToExist, options.Offset, options.Length = true, offset, length
 	value, found, err := r.store.backend.Get(r.partition, key, options)
 	switch {
 	case err != nil:
@@ -78,7 +79,7 @@ func (r *run) loadSummary(part *segment, background bool) (*summary, error) {
 	if loaded := part.summary.Load(); loaded != nil {
 		return loaded, nil
 	}
-	value, err := r.readValue(part.summaryNumber, 0, 0, background)
+	value, err := r.readValue(part.summaryNumber, 0, 0, backend.GetOptions{Background: background})
 	if err != nil {
 		return nil, err
 	}
@@ -92,14 +93,14 @@ func (r *run) loadSummary(part *segment, background bool) (*summary, error) {
 
 // readBlocks returns the verified payloads of blocks firstBlock through endBlock-1
 // of part, whose summary is loaded. It reads their chunks in parallel.
-func (r *run) readBlocks(part *segment, firstBlock, endBlock int, background bool) ([][]byte, error) {
+func (r *run) readBlocks(part *segment, firstBlock, endBlock int, options backend.GetOptions) ([][]byte, error) {
 	layout := part.summary.Load()
 	blocks := make([][]byte, endBlock-firstBlock)
 	readChunk := func(blockIndex int) error {
 		chunkIndex, chunkStart, chunkEnd := layout.findChunk(blockIndex)
 		number := part.summaryNumber - uint32(len(layout.chunkEnds)-chunkIndex)
 		offsets := layout.blockOffsets[blockIndex : min(chunkEnd, endBlock)+1]
-		data, err := r.readValue(number, int(offsets[0]-layout.blockOffsets[chunkStart]), int(offsets[len(offsets)-1]-offsets[0]), background)
+		data, err := r.readValue(number, int(offsets[0]-layout.blockOffsets[chunkStart]), int(offsets[len(offsets)-1]-offsets[0]), options)
 		if err != nil {
 			return err
 		}
@@ -218,7 +219,12 @@ func (r *run) readRecord(part *segment, key []byte) ([]byte, error) {
 	blockIndex := max(part.summary.Load().blocks.findRange(key), 0)
 	block := r.store.cache.getItem(cacheKey{id: part.cacheID, item: uint64(blockIndex)})
 	if block == nil {
-		blocks, err := r.readBlocks(part, blockIndex, blockIndex+1, false)
+		var storage *buffer.Buffer
+		defer func() { storage.Release() }()
+		blocks, err := r.readBlocks(part, blockIndex, blockIndex+1, backend.GetOptions{Allocate: func(size int) []byte {
+			storage = buffer.Allocate(size)
+			return storage.Bytes
+		}})
 		if err != nil {
 			return nil, err
 		}

@@ -1,6 +1,10 @@
 package index
 
-import "bytes"
+import (
+	"bytes"
+
+	"tenure/internal/backend"
+)
 
 // A runCursor doubles the blocks per read while it reads sequentially or skips less than one read, up to these limits.
 const (
@@ -113,7 +117,7 @@ func (c *runCursor) openBlock(mayBlock bool) error {
 		return errNotReady
 	}
 	blockCount := c.getReadBlockCount(part == c.windowSegment && windowIndex >= len(c.window) && windowIndex <= 2*len(c.window))
-	blocks, err := c.run.readBlocks(part, c.blockIndex, min(c.blockIndex+blockCount, layout.getBlockCount()), c.background)
+	blocks, err := c.run.readBlocks(part, c.blockIndex, min(c.blockIndex+blockCount, layout.getBlockCount()), backend.GetOptions{Background: c.background})
 	if err != nil {
 		return err
 	}

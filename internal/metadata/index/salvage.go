@@ -167,7 +167,7 @@ func (c *remainingCursor) readNextChunk() error {
 	}
 	firstBlock := c.blockIndex
 	_, _, c.blockIndex = layout.findChunk(firstBlock)
-	blocks, err := c.run.readBlocks(part, firstBlock, c.blockIndex, true)
+	blocks, err := c.run.readBlocks(part, firstBlock, c.blockIndex, backend.GetOptions{Background: true})
 	if err == nil {
 		c.window = blocks
 	}
