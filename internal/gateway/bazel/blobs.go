@@ -10,6 +10,7 @@ import (
 
 	"tenure/internal/gateway/api"
 	"tenure/internal/object"
+	"tenure/internal/platform/buffer"
 )
 
 // Blob is one entry of a batch. An entry whose Err is already set is skipped.
@@ -36,7 +37,7 @@ func selectBlobs(blobs []Blob) (selected []*Blob) {
 	return selected
 }
 
-// ReadBlobs sets the Data or the Err of each of blobs. The data stays charged to the request's memory.
+// ReadBlobs sets the Data or the Err of each of blobs. The data stays charged to the request's memory, and is valid until ReleaseData.
 func (c *Cache) ReadBlobs(blobs []Blob) error {
 	for chunk := range slices.Chunk(selectBlobs(blobs), api.MaxBatchCount) {
 		lookups, err := c.lookUpBlobs(len(chunk), func(index int) *remote.Digest { return chunk[index].Digest })
@@ -72,18 +73,28 @@ func (c *Cache) downloadVersions(downloads []api.Download, byteCount int64) erro
 	if len(downloads) == 0 {
 		return nil
 	}
-	// The store's readers hold at most as much again.
-	if err := c.request.Memory.Grow(2 * byteCount); err != nil {
+	// The store's readers hold at most byteCount.
+	if err := c.request.Memory.Grow(int64(buffer.GetCapacity(int(byteCount))) + byteCount); err != nil {
 		return err
 	}
 	defer c.request.Memory.ReleaseMemory(byteCount)
-	data := make([]byte, byteCount)
+	storage := buffer.Allocate(int(byteCount))
+	data := storage.Bytes
+	c.buffers = append(c.buffers, storage)
 	for index := range downloads {
 		size := downloads[index].Version.Size
 		downloads[index].Data, data = data[:size:size], data[size:]
 	}
 	c.request.DownloadObjects(downloads)
 	return nil
+}
+
+// ReleaseData recycles the Data of all earlier calls of ReadBlobs. Without it, that is garbage.
+func (c *Cache) ReleaseData() {
+	for _, storage := range c.buffers {
+		storage.Release()
+	}
+	c.buffers = nil
 }
 
 // convertSuperseded takes the error of a blob's download. A blob never changes, so one that is superseded has been removed.

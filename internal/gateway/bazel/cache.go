@@ -17,6 +17,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway/api"
 	"tenure/internal/object"
+	"tenure/internal/platform/buffer"
 )
 
 const (
@@ -50,6 +51,8 @@ type Cache struct {
 	request *api.Request
 	// Name has the prefix as its Key, which is empty or ends with a slash.
 	Name object.Name
+	// buffers holds the data of ReadBlobs.
+	buffers []*buffer.Buffer
 }
 
 // ParseInstanceName takes BUCKET or BUCKET/PREFIX, which is the path of the same cache over HTTP.

@@ -69,6 +69,7 @@ func (s *Server) serveCall(_ any, stream grpc.ServerStream) error {
 	defer s.counters.RequestsInFlight.Add(-1)
 	defer c.api.Memory.Release()
 	defer c.endTransfer()
+	defer c.cache.ReleaseData()
 	err := c.admitCall()
 	if err == nil {
 		err = c.method.serve(c)

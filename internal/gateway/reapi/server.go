@@ -33,6 +33,8 @@ const (
 	// streamWindowBytes is the input that a call can hold before it has read it. gRPC would otherwise grow that to 16 MiB.
 	streamWindowBytes     = 256 << 10
 	connectionWindowBytes = 16 << 20
+	// writeBufferBytes is the output of one system call. Only a connection that is sending has such a buffer.
+	writeBufferBytes = 128 << 10
 	// maxStreamCount is ten times what Bazel opens on one connection.
 	maxStreamCount = 1000
 	// workerCount goroutines keep their stacks between calls. Further calls start their own.
@@ -100,7 +102,7 @@ func NewServer(service *api.Service, counters *traffic.Counters, options Options
 		grpc.UnknownServiceHandler(s.serveCall), grpc.ForceServerCodecV2(encodedCodec{}), grpc.InTapHandle(makeCancelable),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes), grpc.NumStreamWorkers(workerCount),
 		grpc.MaxConcurrentStreams(maxStreamCount), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.ConnectionTimeout(options.HeaderTimeout),
-		experimental.BufferPool(new(framePool)),
+		experimental.BufferPool(new(framePool)), grpc.WriteBufferSize(writeBufferBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: maxIdleTime, Time: time.Minute}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 	}
