@@ -2,14 +2,21 @@ package liveness
 
 import "time"
 
-// suspicionTickCount is the age of a lease, in ticks, from which a takeover is prepared. A member renews its lease once per tick.
-const suspicionTickCount = 3
+const (
+	// suspicionTickCount is the age of a lease, in ticks, from which a takeover is prepared. A member renews its lease once per tick.
+	suspicionTickCount = 3
+	// extensionIntervalLeaseCount is the time, in leases, for which a member whose batch has needed an extension gets no other.
+	// Otherwise one whose every put takes longer than the lease would keep its shards, and each write would wait for two such puts.
+	extensionIntervalLeaseCount = 3
+)
 
 // leaseEvidence is what the lists of a member's log have shown.
 type leaseEvidence struct {
 	// sequence is the highest batch that a list has shown, and age is Row.LeaseAge.
 	sequence uint64
 	age      time.Duration
+	// extension is the time since that batch that age omits. It grows only from extensibleAt on.
+	extension, extensibleAt time.Duration
 	// isListed is set if the latest list, which ended at listedAt, succeeded.
 	isListing, isListed bool
 	listedAt            time.Duration
@@ -46,8 +53,9 @@ func (t *Table) RecordList(now time.Duration, record *Record, sequence uint64, e
 	backendDelay := max(0, lease.listDuration-tick/4)
 	if err == nil && lease.isListed {
 		elapsed := min(now-lease.listedAt-backendDelay, 2*tick)
-		if lease.age >= t.getAgeOfTicks(suspicionTickCount) && record.probes.activeAt > lease.listedAt {
+		if lease.age >= t.getAgeOfTicks(suspicionTickCount) && record.probes.activeAt > lease.listedAt && now >= lease.extensibleAt {
 			elapsed /= 2 // The member runs, and its small calls reach the backend, so a large batch may be crossing a slow link.
+			lease.extension += elapsed
 		}
 		lease.age += elapsed
 	}
@@ -55,16 +63,12 @@ func (t *Table) RecordList(now time.Duration, record *Record, sequence uint64, e
 		t.applyListToSilence(now, record, sequence > lease.sequence)
 	}
 	if err == nil && sequence > lease.sequence {
-		if lease.sequence != 0 {
-			t.renewedAt = now
-			record.probes.unheardScore = min(record.probes.unheardScore+renewalScore, maxUnheardScore)
-		}
-		lease.sequence, lease.age = sequence, max(0, lease.age-t.getRenewalCredit(now, record, backendDelay))
+		t.recordRenewal(now, record, sequence, backendDelay)
 	} else {
 		record.probes.unheardScore = max(0, record.probes.unheardScore-1)
 	}
 	if isMember := t.records[t.self] != nil; isMember && now-t.renewedAt > t.timing.Lease/2 {
-		lease.age = 0
+		lease.age, lease.extension = 0, 0
 	}
 	lease.isListing, lease.isListed, lease.listedAt = false, err == nil, now
 	suspicionAge := t.getAgeOfTicks(suspicionTickCount)
@@ -78,6 +82,19 @@ func (t *Table) RecordList(now time.Duration, record *Record, sequence uint64, e
 	} else if !state.IsFailed() && now-lease.lateAt >= t.timing.Lease {
 		delete(t.probationNames, record.Member.Name)
 	}
+}
+
+// recordRenewal follows the first list that shows the batch sequence.
+func (t *Table) recordRenewal(now time.Duration, record *Record, sequence uint64, backendDelay time.Duration) {
+	lease := &record.lease
+	if lease.sequence != 0 {
+		t.renewedAt = now
+		record.probes.unheardScore = min(record.probes.unheardScore+renewalScore, maxUnheardScore)
+	}
+	if lease.extension > 0 && lease.age+lease.extension >= t.getAgeOfTicks(ticksPerLease) {
+		lease.extensibleAt = now + extensionIntervalLeaseCount*t.timing.Lease
+	}
+	lease.sequence, lease.extension, lease.age = sequence, 0, max(0, lease.age-t.getRenewalCredit(now, record, backendDelay))
 }
 
 // getRenewalCredit returns by how much a new batch lowers the age of a lease.
