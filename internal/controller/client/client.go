@@ -37,6 +37,8 @@ type Options struct {
 	PingInterval time.Duration
 	// Operator names the caller in the controller's log, for the changes that no access key signs.
 	Operator string
+	// MayRetry, if set, is asked after each failed attempt. False ends the operation before RequestTimeout.
+	MayRetry func() bool
 }
 
 // GetDefaultOptions returns the default Options.
@@ -168,7 +170,7 @@ func (c *Client) callUntil(deadline time.Duration, request controllerrpc.Request
 		if err == nil || errors.Is(err, controllerrpc.ErrInvalidRequest) {
 			return reply, err
 		}
-		if c.runtime.Now()+delay >= deadline {
+		if c.runtime.Now()+delay >= deadline || c.options.MayRetry != nil && !c.options.MayRetry() {
 			return nil, fmt.Errorf("%w: no answer from the controller: %w", object.ErrUnavailable, err)
 		}
 		c.runtime.Sleep(delay)

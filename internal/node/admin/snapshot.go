@@ -3,6 +3,7 @@ package admin
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tenure/internal/backend/backendrpc"
@@ -25,6 +26,8 @@ const (
 	probeConcurrency  = 128
 	controllerTimeout = 3 * time.Second
 	mapTimeout        = time.Second
+	// candidateTimeout limits the call that shows whether a metadata server runs. One that does not answer may.
+	candidateTimeout = 100 * time.Millisecond
 )
 
 // snapshot holds the answers from which a Status is derived.
@@ -62,9 +65,7 @@ func (c *Client) ReadProgress() *Status { return c.readStatus(false) }
 func (c *Client) readStatus(probesDisks bool) *Status {
 	s := c.newSnapshot()
 	s.probesDisks = probesDisks
-	options := controllerclient.GetDefaultOptions()
-	options.RequestTimeout = controllerTimeout
-	s.controller, s.controllerErr = controllerclient.New(c.Endpoint, c.Watcher, options, c.Logger).GetStatus()
+	s.controller, s.controllerErr = c.readControllerStatus()
 	if s.current = c.Watcher.GetMap(); s.controller != nil {
 		s.current = c.Watcher.WaitForVersion(s.controller.MapVersion, mapTimeout)
 		s.usage, _ = collector.ReadUsage(c.Endpoint, c.Watcher, usageCallTimeout) // The status is complete without it.
@@ -73,6 +74,29 @@ func (c *Client) readStatus(probesDisks bool) *Status {
 	// The probes come last, so that advice to stop a node accounts for failures that the controller has not noticed yet.
 	c.probeNodes(s)
 	return s.buildStatus()
+}
+
+func (c *Client) readControllerStatus() (*controllerrpc.Status, error) {
+	options := controllerclient.GetDefaultOptions()
+	options.RequestTimeout, options.MayRetry = controllerTimeout, c.mayElectController
+	return controllerclient.New(c.Endpoint, c.Watcher, options, c.Logger).GetStatus()
+}
+
+// mayElectController is false if every metadata server has stopped, or still waits for the backend. An operator then gets the status at once.
+func (c *Client) mayElectController() bool {
+	isCandidate := func(node nodeSnapshot) bool {
+		if node.Role != config.RoleMetadata {
+			return false
+		}
+		_, err := metadatarpc.GetStatistics.Call(c.Endpoint, node.GetPeer(), candidateTimeout, &rpc.Empty{})
+		return !errors.Is(err, rpc.ErrRefused) && !errors.Is(err, rpc.ErrUnknownMethod)
+	}
+	s := c.newSnapshot()
+	if slices.ContainsFunc(s.nodes, isCandidate) {
+		return true
+	}
+	s.addUnconfiguredNodes(c.Roster.ReadList().Entries)
+	return slices.ContainsFunc(s.nodes[len(c.Settings.Nodes):], isCandidate)
 }
 
 func (c *Client) newSnapshot() *snapshot {
