@@ -97,7 +97,11 @@ The exit status is 1 if an answer was wrong or a request failed.`,
 		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
 		defer stop()
 		report, err := bench.Run(ctx, client, options)
-		if err != nil {
+		if count := client.CountFileLimitErrors(); count > 0 {
+			command.PrintErrf("%d attempts were not sent, because this process has reached its limit of open files, so the results understate the store; "+
+				"raise 'ulimit -n', or lower --max-in-flight or --concurrency\n", count)
+		}
+		if client.Close(); err != nil { // The report's file needs a descriptor.
 			return err
 		}
 		return output.printResult(command, report)

@@ -159,6 +159,14 @@ func (c *Client) Close() {
 	}
 }
 
+// CountFileLimitErrors returns the number of attempts that were never sent, because the process had too many open files.
+func (c *Client) CountFileLimitErrors() (count int64) {
+	for _, target := range c.endpoints {
+		count += target.fileLimitCount.Load()
+	}
+	return count
+}
+
 // Do sends request until it has a final response, or the client's RetryPolicy ends it. It retries connection errors and
 // the statuses 408, 409, 429 and 5xx except 501. Every error wraps ErrNoAnswer.
 // Cancelling ctx prevents retries but does not interrupt an attempt.

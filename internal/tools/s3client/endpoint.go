@@ -31,8 +31,10 @@ type endpoint struct {
 	// tlsConfig is nil for plain HTTP.
 	tlsConfig     *tls.Config
 	inFlightCount atomic.Int64
-	mutex         sync.Mutex
-	idle          []*connection
+	// fileLimitCount counts the attempts that this process's limit of open files has failed.
+	fileLimitCount atomic.Int64
+	mutex          sync.Mutex
+	idle           []*connection
 }
 
 type connection struct {
@@ -76,9 +78,16 @@ func (e *endpoint) acquireConnection(now, deadline time.Time) (*connection, erro
 	}
 	socket, err := dial("tcp", fasthttp.AddMissingPort(e.host, e.tlsConfig != nil))
 	if err != nil {
+		e.recordError(err)
 		return nil, err
 	}
 	return &connection{socket: socket, reader: bufio.NewReaderSize(socket, readBufferSize)}, nil
+}
+
+func (e *endpoint) recordError(err error) {
+	if errors.Is(err, syscall.EMFILE) {
+		e.fileLimitCount.Add(1)
+	}
 }
 
 func (e *endpoint) takeIdleConnection() (c *connection) {

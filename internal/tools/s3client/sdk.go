@@ -22,13 +22,18 @@ const sdkClientsPerEndpoint = 64
 // attemptCountKey is the context key of the counter that attemptCounter increments.
 type attemptCountKey struct{}
 
-type attemptCounter struct{ aws.HTTPClient }
+type attemptCounter struct {
+	target *endpoint
+	aws.HTTPClient
+}
 
 func (a attemptCounter) Do(request *http.Request) (*http.Response, error) {
 	if count, isSet := request.Context().Value(attemptCountKey{}).(*int); isSet {
 		*count++
 	}
-	return a.HTTPClient.Do(request)
+	response, err := a.HTTPClient.Do(request)
+	a.target.recordError(err)
+	return response, err
 }
 
 // newSDKClients returns clients whose index, modulo the endpoint count, is that of their endpoint.
@@ -44,7 +49,7 @@ func newSDKClients(c *Client) []*s3.Client {
 			BaseEndpoint: aws.String(scheme + target.host), UsePathStyle: true, Region: c.options.Region, Logger: logging.Nop{},
 			Credentials:                aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
 			RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
-			HTTPClient: attemptCounter{awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
+			HTTPClient: attemptCounter{target, awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
 				transport.Proxy, transport.TLSClientConfig = nil, target.tlsConfig.Clone()
 			})},
 		})
