@@ -140,6 +140,11 @@ check_prune() {
 	for mutant in COMMIT_ON_ANY_BASE PUBLISH_BEFORE_COMMIT PRUNE_EVERY_ROUND FILES_BEFORE_POINTS; do
 		check_case prune stored_files "MUTANT_$mutant"
 	done
+	check_case prune pass RESTORE COORDINATOR_COUNT=1
+	check_large_case prune pass RESTORE
+	for mutant in PINS_LISTED_FIRST CHECK_BEFORE_PIN; do
+		check_case prune stored_files "MUTANT_$mutant" RESTORE COORDINATOR_COUNT=1
+	done
 }
 
 check_publication() {

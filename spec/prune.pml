@@ -5,11 +5,16 @@
  * that of round n. Two rounds that read one version share a bit, which only makes a deletion hit more. Either coordinator may pause at any step.
  */
 #define MAX_VERSION 4
+#ifndef COORDINATOR_COUNT
+#define COORDINATOR_COUNT 2
+#endif
 
 byte version = 1, head_round, head_files, stored_files;
 /* point_files[n] is 0 unless round n is listed as a restore point. */
 byte point_files[MAX_VERSION + 1];
 byte published_round;
+/* R60: pinned_round is 0 without a pin. read_files is what the restore needs once it has found its point. */
+byte pinned_round, read_files;
 
 #define is_whole(files) (((files) & ~stored_files) == 0)
 #define points_are_whole (is_whole(point_files[1]) && is_whole(point_files[2]) && is_whole(point_files[3]) && is_whole(point_files[4]))
@@ -35,7 +40,7 @@ inline publish_point(published, files) {
 	}
 }
 
-active [2] proctype run_rounds() {
+active [COORDINATOR_COUNT] proctype run_rounds() {
 	byte round, base_round, files;
 	do
 	:: d_step { version <= MAX_VERSION -> round = version; base_round = head_round; files = head_files };
@@ -59,9 +64,24 @@ active [2] proctype run_rounds() {
 active [2] proctype prune() {
 	byte oldest, needed, expired;
 	select(oldest : 1 .. MAX_VERSION);
-	d_step { point_files[oldest] != 0 -> needed = point_files[oldest] };
+	d_step { point_files[oldest] != 0 && (pinned_round == 0 || pinned_round >= oldest) -> needed = point_files[oldest] };
 #ifndef MUTANT_FILES_BEFORE_POINTS
 	d_step { for (expired : 1 .. oldest - 1) { point_files[expired] = 0 }; expired = 0 };
 #endif
-	d_step { stored_files = stored_files & ~(earlier_files & ~needed); assert(points_are_whole) }
+#ifndef MUTANT_PINS_LISTED_FIRST
+	pinned_round == 0 || pinned_round >= oldest;
+#endif
+	d_step { stored_files = stored_files & ~(earlier_files & ~needed); assert(points_are_whole && is_whole(read_files)) }
 }
+
+#ifdef RESTORE
+active proctype restore() {
+#ifdef MUTANT_CHECK_BEFORE_PIN
+	read_files = point_files[1];
+	pinned_round = 1
+#else
+	pinned_round = 1;
+	read_files = point_files[1]
+#endif
+}
+#endif

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -124,7 +125,7 @@ func TestPointOfALaterClusterVersionIsRefusedAndNotPruned(t *testing.T) {
 	require.NoError(t, WritePoint(target, point.GetID().GetName(), 1000, point))
 	_, _, err := ReadPoint(target, point.GetID())
 	require.ErrorIs(t, err, ErrLaterRelease)
-	deletedCount, err := Prune(target, 10)
+	deletedCount, err := Prune(target, 10, time.Now())
 	require.ErrorIs(t, err, ErrLaterRelease)
 	require.Zero(t, deletedCount)
 }
@@ -145,7 +146,7 @@ func TestInterruptedPruningLeavesEveryListedPointWhole(t *testing.T) {
 				return io.ErrClosedPipe
 			}
 			return execute()
-		}}, 3*roundsPerDirectory+5)
+		}}, 3*roundsPerDirectory+5, time.Now())
 		ids, err := ListPoints(target)
 		require.NoError(t, err)
 		for _, id := range ids {

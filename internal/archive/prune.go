@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"tenure/internal/archive/store"
 	"tenure/internal/cluster/clustermap"
@@ -13,17 +14,22 @@ const deleteBatchSize = 1000
 var errEndOfList = errors.New("the remaining files are newer")
 
 // Prune deletes the restore points that a later one replaced before keepFrom, and the files that only those need (R49). It returns the count of those files.
+// It stops at the oldest point that is pinned at the wall time now (R60).
 //
 // A round refers only to its own files and to those of the round before it. So every file up to the round of the oldest kept point
 // is needed by that point or by no later one, whichever rounds other processes run or prune meanwhile.
-func Prune(target store.Store, keepFrom clustermap.ClusterTime) (deletedCount int, err error) {
+func Prune(target store.Store, keepFrom clustermap.ClusterTime, now time.Time) (deletedCount int, err error) {
 	ids, err := ListPoints(target)
 	if err != nil || len(ids) == 0 {
 		return 0, err
 	}
+	pinnedRound, err := findPinnedRound(target, now)
+	if err != nil {
+		return 0, err
+	}
 	// The oldest kept point is the state at keepFrom.
 	keptIndex := 0
-	for keptIndex+1 < len(ids) && ids[keptIndex+1].ClusterTime <= keepFrom {
+	for keptIndex+1 < len(ids) && ids[keptIndex+1].ClusterTime <= keepFrom && ids[keptIndex].Round < pinnedRound {
 		keptIndex++
 	}
 	oldest, _, err := ReadPoint(target, ids[keptIndex])
@@ -43,6 +49,10 @@ func Prune(target store.Store, keepFrom clustermap.ClusterTime) (deletedCount in
 		if err := target.Delete(names...); err != nil {
 			return 0, err
 		}
+	}
+	// A reader may have pinned and found one of those points since the first list.
+	if pinnedRound, err = findPinnedRound(target, now); err != nil || pinnedRound < oldest.Round {
+		return 0, err
 	}
 	for _, kind := range []FileKind{FilePack, FileRuns, FileHead} {
 		count, err := deleteFiles(target, kind, oldest.Round, needed)

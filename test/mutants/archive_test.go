@@ -16,6 +16,8 @@ func init() {
 			setTest("internal/archive", pruningTest),
 		newMutant(49, "pruning leaves the expired points listed", "archive/prune.go", "ids[:keptIndex], deleteBatchSize", "ids[:0], deleteBatchSize").
 			setTest("internal/archive", pruningTest),
+		newMutant(60, "pruning lists the pins only once", "archive/prune.go", " || pinnedRound < oldest.Round", "").
+			setTest("internal/archive", "TestPruningKeepsAPinnedPointUntilThePinExpires"),
 		newMutant(50, "the journal lacks tombstones", "metadata/index/merge.go", " && !r.isJournaled", "").
 			setTest("internal/simulation", handoffTest),
 		newMutant(50, "an incomplete journal is shipped", "metadata/index/journal.go", "return !s.state.journal.floor.isAfter(position)", "return true").

@@ -1,7 +1,9 @@
 package restore
 
 import (
+	"math"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/archive"
 	"tenure/internal/archive/store"
 	"tenure/internal/archive/store/storetest"
 	"tenure/internal/cli/localcluster"
@@ -58,4 +61,41 @@ func TestPointThatExpiresDuringARestoreIsNoDamage(t *testing.T) {
 		require.Eventually(t, func() bool { return restore.Begin(time.Time{}) == nil }, time.Minute, 100*time.Millisecond)
 		require.ErrorIs(t, restore.Run(t.Context()), archiverestore.ErrPointExpired, prefix)
 	}
+}
+
+// The archive is pruned to its newest point just before the restore reads its first file.
+func TestRunningRestoreKeepsItsPoint(t *testing.T) {
+	t.Parallel()
+	original, directory := startSite(t, "registry", "copy"), t.TempDir()
+	original.putObject("registry", "key", buildBody("key", 100))
+	original.runCommand("backup", "start", "--to", directory)
+	original.runCommand("backup", "create")
+	original.runCommand("backup", "stop")
+	opened, err := store.Open(store.Location{URL: directory})
+	require.NoError(t, err)
+	prune := sync.OnceFunc(func() {
+		_, err := archive.Prune(opened, math.MaxInt64, time.Now())
+		assert.NoError(t, err)
+	})
+	source, err := archiverestore.OpenSource(storetest.Interceptor{Store: opened, Intercept: func(_ storetest.Operation, name string, execute func() error) error {
+		if strings.HasPrefix(name, "runs/") {
+			prune()
+		}
+		return execute()
+	}}, directory)
+	require.NoError(t, err)
+	point, clusterVersion, err := archive.ReadPoint(opened, source.Points[len(source.Points)-1])
+	require.NoError(t, err)
+	empty := *point
+	empty.Round, empty.Shards = point.Round+1, make([]archive.Shard, len(point.Shards))
+	require.NoError(t, archive.WritePoint(opened, empty.GetID().GetName(), clusterVersion, &empty))
+
+	restore := archiverestore.NewPrefixRestore(t.Context(), original.GetAdminClient(), source, point, archiverestore.PrefixOptions{
+		Bucket: point.Map.FindBucketByName("registry"), Target: "copy", Concurrency: 1, Report: func(archiverestore.Result) {},
+	})
+	require.NoError(t, restore.Run(t.Context()))
+	require.EqualValues(t, 1, restore.Counts[archiverestore.OutcomeCreated].Load())
+	deletedCount, err := archive.Prune(opened, math.MaxInt64, time.Now())
+	require.NoError(t, err)
+	require.Positive(t, deletedCount, "the restore has left its pin")
 }

@@ -38,7 +38,7 @@ func (c *coordinator) runPruning() {
 			continue
 		}
 		auditErr := c.auditHead(target, current)
-		_, pruneErr := archive.Prune(target, current.ClusterTime.Add(-settings.Keep))
+		_, pruneErr := archive.Prune(target, current.ClusterTime.Add(-settings.Keep), runtime.GetWallTime())
 		if err = cmp.Or(pruneErr, auditErr); err != nil {
 			err = fmt.Errorf("check and prune the archive: %w", err)
 			c.Logger.Warn("pruning the archive failed", "error", err)

@@ -174,6 +174,10 @@ func (r *ClusterRestore) CountRemainingShards() int {
 
 // Run follows Begin, and returns once every shard is restored.
 func (r *ClusterRestore) Run(ctx context.Context) error {
+	return r.source.runPinned(ctx, r.Point.GetID(), func() error { return r.restoreShards(ctx) })
+}
+
+func (r *ClusterRestore) restoreShards(ctx context.Context) error {
 	r.waitForVolumes(ctx)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(clusterShardConcurrency)

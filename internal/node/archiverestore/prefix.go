@@ -121,7 +121,10 @@ func (r *PrefixRestore) Run(ctx context.Context) error {
 	if r.isTargetAbsent = r.options.IsDryRun && errors.Is(err, object.ErrNoSuchBucket); err != nil && !r.isTargetAbsent {
 		return fmt.Errorf("bucket %q: %w", r.options.Target, err)
 	}
-	return r.visitShards(ctx, r.restoreShard)
+	if r.options.IsDryRun {
+		return r.visitShards(ctx, r.restoreShard)
+	}
+	return r.source.runPinned(ctx, r.point.GetID(), func() error { return r.visitShards(ctx, r.restoreShard) })
 }
 
 func (r *PrefixRestore) visitShards(ctx context.Context, visit func(context.Context, archive.Shard) error) error {

@@ -79,7 +79,8 @@ func (s *Source) isPruned(id archive.PointID) bool {
 // explainError tells the pruning of the restore point with id from damage.
 func (s *Source) explainError(id archive.PointID, err error) error {
 	if archive.IsDamage(err) && s.isPruned(id) {
-		return fmt.Errorf("%w (%s); raise --keep of the backup, and select a later point than %s", ErrPointExpired, err.Error(), FormatPointTime(id))
+		return fmt.Errorf("%w (%s); let this command write to the archive or raise --keep of the backup, and select a later point than %s",
+			ErrPointExpired, err.Error(), FormatPointTime(id))
 	}
 	return err
 }
