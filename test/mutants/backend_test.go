@@ -17,6 +17,8 @@ func init() {
 		"if r.mergedBootIDs[group].Load() != bootID {", "if false {"))
 	register("TestAcknowledgementFromLostDiskDoesNotCount", newMutant(3, "a quorum ignores boot IDs", "backend/backendrpc/messages.go",
 		"return left[leftPosition] == right[leftPosition] &&", "return true || left[leftPosition] == right[leftPosition] &&"))
+	register("TestCatchUpDoesNotListTheEqualPagesOfAGroup", newMutant(3, "a merge skips a page whose digest differs", "backend/replication/differences.go",
+		"if digest != expected {", "if false && digest != expected {"))
 	register("TestPeerRequestsNameOneBoot", newMutant(3, "a merge accepts any boot of the peer", "backend/replication/peer_handlers.go",
 		"set.bootID.Load() != route.BootID", "false"))
 

@@ -219,6 +219,9 @@ type DiffRequest struct {
 	Group   uint16
 	Buckets [BucketCount]uint64
 	Start   string
+	// PageDigests holds the caller's digests of successive pages of MaxPageEntries values from Start on. The reply
+	// skips the leading pages whose digests are equal, and has no entries if all are.
+	PageDigests []uint64 `msg:",omitempty" since:"12"`
 }
 
 // DiffReply has an empty NextStart on the last page.

@@ -553,31 +553,52 @@ func (z *DiffReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DiffRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Route"
-	o = append(o, 0x84, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
-	// map header, size 2
-	// string "Set"
-	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
-	for za0001 := range z.Route.Set {
-		o = msgp.AppendInt(o, z.Route.Set[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.PageDigests == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "BootID"
-	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.Route.BootID)
-	// string "Group"
-	o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-	o = msgp.AppendUint16(o, z.Group)
-	// string "Buckets"
-	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(BucketCount))
-	for za0002 := range z.Buckets {
-		o = msgp.AppendUint64(o, z.Buckets[za0002])
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Route"
+		o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
+		// map header, size 2
+		// string "Set"
+		o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+		for za0001 := range z.Route.Set {
+			o = msgp.AppendInt(o, z.Route.Set[za0001])
+		}
+		// string "BootID"
+		o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+		o = msgp.AppendUint64(o, z.Route.BootID)
+		// string "Group"
+		o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+		o = msgp.AppendUint16(o, z.Group)
+		// string "Buckets"
+		o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(BucketCount))
+		for za0002 := range z.Buckets {
+			o = msgp.AppendUint64(o, z.Buckets[za0002])
+		}
+		// string "Start"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+		o = msgp.AppendString(o, z.Start)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "PageDigests"
+			o = append(o, 0xab, 0x50, 0x61, 0x67, 0x65, 0x44, 0x69, 0x67, 0x65, 0x73, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PageDigests)))
+			for za0003 := range z.PageDigests {
+				o = msgp.AppendUint64(o, z.PageDigests[za0003])
+			}
+		}
 	}
-	// string "Start"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
-	o = msgp.AppendString(o, z.Start)
 	return
 }
 
@@ -676,6 +697,29 @@ func (z *DiffRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Start")
 				return
 			}
+		case "PageDigests":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PageDigests")
+				return
+			}
+			if zb0005 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PageDigests) >= int(zb0005) {
+				z.PageDigests = (z.PageDigests)[:zb0005]
+			} else {
+				z.PageDigests = make([]uint64, zb0005)
+			}
+			for za0003 := range z.PageDigests {
+				z.PageDigests[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PageDigests", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -690,7 +734,7 @@ func (z *DiffRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DiffRequest) Msgsize() (s int) {
-	s = 1 + 6 + 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 7 + msgp.Uint64Size + 6 + msgp.Uint16Size + 8 + msgp.ArrayHeaderSize + (BucketCount * (msgp.Uint64Size)) + 6 + msgp.StringPrefixSize + len(z.Start)
+	s = 1 + 6 + 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 7 + msgp.Uint64Size + 6 + msgp.Uint16Size + 8 + msgp.ArrayHeaderSize + (BucketCount * (msgp.Uint64Size)) + 6 + msgp.StringPrefixSize + len(z.Start) + 12 + msgp.ArrayHeaderSize + (len(z.PageDigests) * (msgp.Uint64Size))
 	return
 }
 

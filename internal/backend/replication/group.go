@@ -31,6 +31,8 @@ type keyState struct {
 	isLoaded bool
 }
 
+type stateTree = btreemap.BTreeMap[string, keyState]
+
 // group is the local replica of one placement group. It indexes every synced
 // key in memory, so absence, lists and digests never touch the disk, and a
 // damaged file cannot make a key look absent. Only the class's writer changes a stamp.
@@ -42,7 +44,9 @@ type group struct {
 	mergedEpoch atomic.Uint64
 
 	mutex  sync.Mutex
-	states *btreemap.BTreeMap[string, keyState]
+	states *stateTree
+	// tombstones repeats those of states, so that a purge visits no value.
+	tombstones *stateTree
 	// buckets holds, per bucket, the sum of the hashes of the entries that have a value.
 	buckets [backendrpc.BucketCount]uint64
 	counts  keyCounts
@@ -53,7 +57,8 @@ type group struct {
 type keyCounts struct{ values, tombstones, corruptValues int64 }
 
 func newGroup(id placement.GroupID) *group {
-	return &group{id: id, states: btreemap.New[string, keyState](treeDegree, strings.Compare)}
+	newTree := func() *stateTree { return btreemap.New[string, keyState](treeDegree, strings.Compare) }
+	return &group{id: id, states: newTree(), tombstones: newTree()}
 }
 
 func (g *group) getState(key string) keyState {
@@ -92,6 +97,11 @@ func (g *group) setState(key string, state keyState) {
 	} else {
 		_, previous, _ = g.states.ReplaceOrInsert(key, state)
 	}
+	if state.stamp.Deleted {
+		g.tombstones.ReplaceOrInsert(key, state)
+	} else if previous.stamp.Deleted {
+		g.tombstones.Delete(key)
+	}
 	g.updateTotals(keyHash, previous, -1)
 	g.updateTotals(keyHash, state, 1)
 }
@@ -118,16 +128,23 @@ func (g *group) updateTotals(keyHash uint64, state keyState, sign int64) {
 		g.counts.tombstones += sign
 	case state.stamp.HasValue():
 		g.counts.values += sign
-		var fields [25]byte
-		binary.LittleEndian.PutUint64(fields[0:], keyHash)
-		binary.LittleEndian.PutUint64(fields[8:], state.stamp.Version)
-		binary.LittleEndian.PutUint64(fields[16:], state.stamp.Checksum)
 		if state.isCorrupt {
 			g.counts.corruptValues += sign
-			fields[24] = 1
 		}
-		g.buckets[state.bucket] += uint64(sign) * xxh3.Hash(fields[:])
+		g.buckets[state.bucket] += uint64(sign) * hashEntry(keyHash, state)
 	}
+}
+
+// hashEntry returns what a key with a value adds to a digest.
+func hashEntry(keyHash uint64, state keyState) uint64 {
+	var fields [25]byte
+	binary.LittleEndian.PutUint64(fields[0:], keyHash)
+	binary.LittleEndian.PutUint64(fields[8:], state.stamp.Version)
+	binary.LittleEndian.PutUint64(fields[16:], state.stamp.Checksum)
+	if state.isCorrupt {
+		fields[24] = 1
+	}
+	return xxh3.Hash(fields[:])
 }
 
 func (g *group) getCounts() keyCounts {
@@ -154,10 +171,15 @@ func (g *group) computeDigest() uint64 {
 // after backendrpc.MaxPageEntries keys or when visit returns false, and returns the
 // key at which it stopped, or "" after the last key.
 func (g *group) scanPage(start string, visit func(key string, state keyState) bool) (nextStart string) {
+	return g.scanTree(g.states, start, visit)
+}
+
+// scanTree is scanPage for g.states or g.tombstones.
+func (g *group) scanTree(tree *stateTree, start string, visit func(key string, state keyState) bool) (nextStart string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	visitCount := 0
-	g.states.AscendFunc(btreemap.GE(start), btreemap.Max[string](), func(key string, state keyState) bool {
+	tree.AscendFunc(btreemap.GE(start), btreemap.Max[string](), func(key string, state keyState) bool {
 		if visitCount++; visitCount > backendrpc.MaxPageEntries || !visit(key, state) {
 			nextStart = key
 		}
@@ -179,16 +201,4 @@ func (g *group) listEntries(start, end string, limit int) (entries []backendrpc.
 		return true
 	})
 	return entries, nextStart != "" && nextStart < end
-}
-
-// listDifferences implements backendrpc.Diff.
-func (g *group) listDifferences(start string, peerBuckets *[backendrpc.BucketCount]uint64) *backendrpc.DiffReply {
-	reply := &backendrpc.DiffReply{}
-	reply.NextStart = g.scanPage(start, func(key string, state keyState) bool {
-		if state.stamp.HasValue() && g.buckets[state.bucket] != peerBuckets[state.bucket] {
-			reply.Entries = append(reply.Entries, backendrpc.Entry{Key: key, Stamp: state.stamp})
-		}
-		return true
-	})
-	return reply
 }

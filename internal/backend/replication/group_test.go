@@ -17,3 +17,21 @@ func TestKeyThatWasAbsentIsFoundOnceItIsStored(t *testing.T) {
 	replica.setState("fence", keyState{stamp: stamp})
 	require.Equal(t, stamp, replica.findStamp("fence"))
 }
+
+func TestPurgeVisitsOnlyCurrentTombstones(t *testing.T) {
+	replica := newGroup(0)
+	value, tombstone := keyState{stamp: backendrpc.Stamp{Version: 3}}, keyState{stamp: backendrpc.Stamp{Version: 2, Deleted: true}}
+	for key, states := range map[string][]keyState{
+		"value": {value}, "deleted": {value, tombstone}, "stored again": {tombstone, value}, "purged": {tombstone, {}},
+	} {
+		for _, state := range states {
+			replica.setState(key, state)
+		}
+	}
+	var visitedKeys []string
+	replica.scanTree(replica.tombstones, "", func(key string, _ keyState) bool {
+		visitedKeys = append(visitedKeys, key)
+		return true
+	})
+	require.Equal(t, []string{"deleted"}, visitedKeys)
+}

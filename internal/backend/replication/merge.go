@@ -72,17 +72,24 @@ func (p *mergeSource) mergeGroups(groups []*group, onMerged func(*group)) error 
 }
 
 // mergeGroup copies the peer's newer values, and sends it tombstones for the
-// keys that were deleted here. Only the keys of differing buckets are listed.
+// keys that were deleted here. Only the keys of differing buckets in differing pages are listed.
 // A corrupt value or a full disk fails the merge, but only after the last page.
 func (p *mergeSource) mergeGroup(replica *group) error {
 	var deferredErr error
-	request := &backendrpc.DiffRequest{Route: p.route, Group: uint16(replica.id), Buckets: replica.getBuckets()}
-	for {
+	request := &backendrpc.DiffRequest{Route: p.route, Group: uint16(replica.id)}
+	for pageCount := 1; ; pageCount = min(2*pageCount, maxPageDigestCount) {
+		if p.server.endpoint.GetClusterVersion().IsActive(12) {
+			request.PageDigests = replica.listPageDigests(request.Start, pageCount)
+		}
+		request.Buckets = replica.getBuckets()
 		page, err := callSource(p, backendrpc.Diff, fetchTimeout, request)
 		if err != nil {
 			return err
 		}
 		missingKeys, tombstones := classifyEntries(replica, page.Entries)
+		if len(page.Entries) > 0 { // The digests after a differing page are wasted.
+			pageCount = 1
+		}
 		for chunk := range slices.Chunk(tombstones, backendrpc.MaxDeleteKeys) {
 			if _, err := callSource(p, backendrpc.Repair, fetchTimeout, &backendrpc.RepairRequest{Route: p.route, Tombstones: chunk}); err != nil {
 				return err

@@ -86,7 +86,7 @@ func (s *Server) handleDiff(request *backendrpc.DiffRequest) (*backendrpc.DiffRe
 	if err != nil {
 		return nil, err
 	}
-	return replica.listDifferences(request.Start, &request.Buckets), nil
+	return replica.listDifferences(request), nil
 }
 
 func (s *Server) handleFetch(request *backendrpc.FetchRequest) (*backendrpc.FetchReply, error) {

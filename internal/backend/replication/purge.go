@@ -37,13 +37,13 @@ func (s *Server) purgeTombstones(set *replicaSet, replica *group) error {
 	}
 	latestDeleteTime := s.endpoint.Runtime.Now() - s.options.TombstoneRetention
 	isPurgeable := func(state keyState) bool {
-		return state.stamp.Deleted && state.deleteTime < latestDeleteTime && !slices.ContainsFunc(progress, func(remote peerProgress) bool {
+		return state.deleteTime < latestDeleteTime && !slices.ContainsFunc(progress, func(remote peerProgress) bool {
 			return state.deleteTime >= remote.mergedUntil && state.valueTime <= remote.silentSince
 		})
 	}
 	for start := ""; ; {
 		startTime := s.endpoint.Runtime.Now()
-		nextStart, purgedCount, err := s.purgePage(replica, start, isPurgeable)
+		nextStart, purgedCount, err := s.purgePage(replica, replica.tombstones, start, isPurgeable)
 		s.counters.purgedTombstoneCount.Add(int64(purgedCount))
 		s.endpoint.Runtime.Sleep(min(purgePauseFactor*(s.endpoint.Runtime.Now()-startTime), maxPurgePause))
 		if start = nextStart; start == "" || err != nil {
@@ -59,7 +59,7 @@ func (s *Server) purgeMovedGroup(replica *group) (err error) {
 		s.layoutLock.Acquire(1, sched.Forever)
 		purgedCount := 0
 		if !s.view.Load().holdsSlot(replica.id.GetSlot()) {
-			_, purgedCount, err = s.purgePage(replica, "", func(keyState) bool { return true })
+			_, purgedCount, err = s.purgePage(replica, replica.states, "", func(keyState) bool { return true })
 		}
 		s.layoutLock.Release(1)
 		hasKeys = purgedCount > 0
@@ -67,9 +67,9 @@ func (s *Server) purgeMovedGroup(replica *group) (err error) {
 	return err
 }
 
-func (s *Server) purgePage(replica *group, start string, isPurgeable func(keyState) bool) (nextStart string, purgedCount int, err error) {
+func (s *Server) purgePage(replica *group, tree *stateTree, start string, isPurgeable func(keyState) bool) (nextStart string, purgedCount int, err error) {
 	var records []backendrpc.Record
-	nextStart = replica.scanPage(start, func(key string, state keyState) bool {
+	nextStart = replica.scanTree(tree, start, func(key string, state keyState) bool {
 		if isPurgeable(state) {
 			records = append(records, backendrpc.Record{Entry: backendrpc.Entry{Key: key, Stamp: state.stamp}})
 		}
