@@ -310,9 +310,9 @@ func (c *testCluster) restartAllFromFormat5() {
 	for index, node := range c.servers {
 		store := node.disk.Open(c.clientProcess, 0)
 		var mutations []localstore.Mutation
-		require.NoError(c.t, store.ScanKeys(backend.ClassControl, func(key []byte) error {
-			if strings.HasPrefix(string(key), ownRecordPrefix+"set/") && !strings.HasSuffix(string(key), "/lineage") {
-				mutations = append(mutations, localstore.Mutation{Key: slices.Clone(key)})
+		require.NoError(c.t, store.ScanKeys(backend.ClassControl, func(key string) error {
+			if strings.HasPrefix(key, ownRecordPrefix+"set/") && !strings.HasSuffix(key, "/lineage") {
+				mutations = append(mutations, localstore.Mutation{Key: []byte(key)})
 			}
 			return nil
 		}))

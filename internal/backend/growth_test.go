@@ -197,9 +197,9 @@ func TestNewServersWaitForTheExistingBackend(t *testing.T) {
 func convertToFormat1(c *testCluster, index int) {
 	store := c.servers[index].disk.Open(c.clientProcess, 0)
 	var mutations []localstore.Mutation
-	require.NoError(c.t, store.ScanKeys(backend.ClassControl, func(key []byte) error {
+	require.NoError(c.t, store.ScanKeys(backend.ClassControl, func(key string) error {
 		if key[0] == 0xff {
-			mutations = append(mutations, localstore.Mutation{Key: slices.Clone(key), Remove: true})
+			mutations = append(mutations, localstore.Mutation{Key: []byte(key), Remove: true})
 		}
 		return nil
 	}))

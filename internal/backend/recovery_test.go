@@ -172,7 +172,7 @@ func TestControlAndLogCatchUpBeforeIndex(t *testing.T) {
 			previousCount := c.getStatus(0).KeyCount
 			require.True(t, c.WaitUntil(time.Second, func() bool { return c.getStatus(0).KeyCount > previousCount }))
 			storedCount := 0
-			require.NoError(t, c.servers[0].disk.Clone().Open(c.clientProcess, 0).ScanKeys(partition.Class, func(key []byte) error {
+			require.NoError(t, c.servers[0].disk.Clone().Open(c.clientProcess, 0).ScanKeys(partition.Class, func(key string) error {
 				if key[0] == byte(partition.Class) {
 					storedCount++
 				}

@@ -49,8 +49,8 @@ func (m *historyModel) writeKey() {
 }
 
 func (m *historyModel) listStoredKeys(disk *localstore.MemoryDisk) (keys []string) {
-	require.NoError(m.t, disk.Clone().Open(m.clientProcess, 0).ScanKeys(backend.ClassLog, func(stored []byte) error {
-		keys = append(keys, string(historyKeyPattern.Find(stored)))
+	require.NoError(m.t, disk.Clone().Open(m.clientProcess, 0).ScanKeys(backend.ClassLog, func(stored string) error {
+		keys = append(keys, historyKeyPattern.FindString(stored))
 		return nil
 	}))
 	return keys

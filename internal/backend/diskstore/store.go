@@ -197,11 +197,9 @@ func (s *Store) monitorUsage() {
 }
 
 // ScanKeys implements localstore.Store.
-func (s *Store) ScanKeys(class backend.Class, visit func(key []byte) error) error {
-	var visited []byte
+func (s *Store) ScanKeys(class backend.Class, visit func(key string) error) error {
 	for _, key := range s.logs[class].ListKeys() {
-		visited = append(visited[:0], key...)
-		if err := visit(visited); err != nil {
+		if err := visit(key); err != nil {
 			return err
 		}
 	}

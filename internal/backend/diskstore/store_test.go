@@ -62,8 +62,8 @@ func requireContents(t *testing.T, store *Store, class backend.Class, expected [
 			require.True(t, bytes.Equal(mutation.Value, cached.Bytes), "key %s", mutation.Key)
 		}
 	}
-	require.NoError(t, store.ScanKeys(class, func(key []byte) error {
-		actualKeys = append(actualKeys, string(key))
+	require.NoError(t, store.ScanKeys(class, func(key string) error {
+		actualKeys = append(actualKeys, key)
 		return nil
 	}))
 	require.ElementsMatch(t, expectedKeys, actualKeys)

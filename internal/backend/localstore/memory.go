@@ -161,13 +161,13 @@ func (s *memoryStore) accessClass(class backend.Class, access func(values map[st
 	return nil
 }
 
-func (s *memoryStore) ScanKeys(class backend.Class, visit func(key []byte) error) error {
+func (s *memoryStore) ScanKeys(class backend.Class, visit func(key string) error) error {
 	var keys []string
 	if err := s.accessClass(class, func(values map[string][]byte) { keys = slices.Sorted(maps.Keys(values)) }); err != nil {
 		return err
 	}
 	for _, key := range keys {
-		if err := visit([]byte(key)); err != nil {
+		if err := visit(key); err != nil {
 			return err
 		}
 	}

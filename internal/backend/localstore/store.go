@@ -35,8 +35,8 @@ type Usage struct {
 
 // Reader is the part of a Store that the disk of a stopped server offers.
 type Reader interface {
-	// ScanKeys calls visit for every key, in no particular order. key is valid only until visit returns.
-	ScanKeys(class backend.Class, visit func(key []byte) error) error
+	// ScanKeys calls visit for every key, in no particular order.
+	ScanKeys(class backend.Class, visit func(key string) error) error
 	// Read returns the value of key, or ErrNotFound. The caller owns the Buffer. It blocks its thread.
 	Read(class backend.Class, key []byte) (*buffer.Buffer, error)
 	// GetCommitCount returns the number of synced commits of class since the disk was empty. It never blocks.

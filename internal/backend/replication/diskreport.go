@@ -1,10 +1,10 @@
 package replication
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
@@ -81,8 +81,8 @@ func ListStoredKeys(store localstore.Reader, partition backend.Partition) (keys 
 	if err != nil {
 		return nil, err
 	}
-	err = store.ScanKeys(partition.Class, func(stored []byte) error {
-		if !bytes.HasPrefix(stored, []byte(prefix)) {
+	err = store.ScanKeys(partition.Class, func(stored string) error {
+		if !strings.HasPrefix(stored, prefix) {
 			return nil
 		}
 		entry, err := decodeStoredKey(stored)

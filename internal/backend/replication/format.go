@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -46,13 +45,14 @@ func appendStoredKey(stored []byte, entry backendrpc.Entry) []byte {
 	return append(stored, 0)
 }
 
-func decodeStoredKey(stored []byte) (backendrpc.Entry, error) {
+// decodeStoredKey returns an entry whose key shares the memory of stored.
+func decodeStoredKey(stored string) (backendrpc.Entry, error) {
 	keyLength := len(stored) - stampBytes
 	if keyLength < 1 || stored[len(stored)-1] > 1 {
 		return backendrpc.Entry{}, fmt.Errorf("%w: stored key %q is malformed", backendrpc.ErrCorrupt, stored)
 	}
-	stamp := stored[keyLength:]
-	return backendrpc.Entry{Key: string(stored[:keyLength]), Stamp: backendrpc.Stamp{
+	stamp := []byte(stored[keyLength:])
+	return backendrpc.Entry{Key: stored[:keyLength], Stamp: backendrpc.Stamp{
 		Version:  binary.BigEndian.Uint64(stamp),
 		Checksum: binary.BigEndian.Uint64(stamp[8:]),
 		Deleted:  stamp[16] == 1,
@@ -150,9 +150,9 @@ func (s *Server) buildUpgradeRecords(identity string) ([]localstore.Mutation, er
 func (s *Server) loadKeys() error {
 	now := s.endpoint.Runtime.Now()
 	for class := range backendrpc.ClassCount {
-		err := s.store.ScanKeys(backend.Class(class), func(stored []byte) error {
-			if bytes.HasPrefix(stored, []byte(recordPrefix)) {
-				s.records.loadCopy(string(stored))
+		err := s.store.ScanKeys(backend.Class(class), func(stored string) error {
+			if strings.HasPrefix(stored, recordPrefix) {
+				s.records.loadCopy(stored)
 				return nil
 			}
 			entry, err := decodeStoredKey(stored)

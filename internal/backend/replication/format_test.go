@@ -17,7 +17,7 @@ func FuzzDecodeStoredKey(f *testing.F) {
 	f.Add(appendStoredKey(nil, backendrpc.Entry{Key: "\x01name\x00key", Stamp: backendrpc.Stamp{Version: 2, Deleted: true}}))
 	f.Add([]byte("short"))
 	f.Fuzz(func(t *testing.T, stored []byte) {
-		if entry, err := decodeStoredKey(stored); err != nil {
+		if entry, err := decodeStoredKey(string(stored)); err != nil {
 			require.ErrorIs(t, err, backendrpc.ErrCorrupt)
 		} else {
 			require.Equal(t, stored, appendStoredKey(nil, entry))

@@ -1,9 +1,9 @@
 package replication
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
@@ -50,9 +50,9 @@ func (s *Server) applyRecovery(recovery *Recovery) error {
 	if err != nil {
 		return err
 	}
-	err = s.store.ScanKeys(backend.ClassControl, func(key []byte) error {
-		if bytes.HasPrefix(key, []byte(setPrefix)) {
-			mutations = append(mutations, localstore.Mutation{Key: bytes.Clone(key), Remove: true})
+	err = s.store.ScanKeys(backend.ClassControl, func(key string) error {
+		if strings.HasPrefix(key, setPrefix) {
+			mutations = append(mutations, localstore.Mutation{Key: []byte(key), Remove: true})
 		}
 		return nil
 	})

@@ -114,6 +114,7 @@ func (l *Log) decodeCheckpoint(encoded []byte) (checkpointHeader, error) {
 	if err != nil {
 		return header, err
 	}
+	l.index = make(map[string]location, min(header.EntryCount, uint64(len(payload)/checkpointEntryBytes)))
 	for index := range header.EntryCount {
 		current, rest, isValid := decodeEntry(payload)
 		if !isValid || len(rest) < locationBytes {

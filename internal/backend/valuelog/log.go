@@ -9,6 +9,7 @@
 package valuelog
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -180,11 +181,27 @@ func (l *Log) GetValueBytes() int64 { return l.valueBytes.Load() }
 // GetCommitCount returns the number of durable commits since the Log was created. It takes no lock.
 func (l *Log) GetCommitCount() uint64 { return l.commitCount.Load() }
 
-// ListKeys returns all keys, in no particular order. It delays commits, so it is for the start of a server.
+// ListKeys returns all keys, in the order in which their values were written. Writers number their keys, so a caller that
+// builds a tree from them has few cache misses. It delays commits, so it is for the start of a server.
 func (l *Log) ListKeys() []string {
+	type placedKey struct {
+		key    string
+		offset uint32
+	}
+	keysBySegment := map[uint64][]placedKey{}
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return slices.AppendSeq(make([]string, 0, len(l.index)), maps.Keys(l.index))
+	keys := make([]string, 0, len(l.index))
+	for key, value := range l.index {
+		keysBySegment[value.segment] = append(keysBySegment[value.segment], placedKey{key, value.offset})
+	}
+	l.mutex.Unlock()
+	for _, number := range slices.Sorted(maps.Keys(keysBySegment)) {
+		slices.SortFunc(keysBySegment[number], func(left, right placedKey) int { return cmp.Compare(left.offset, right.offset) })
+		for _, placed := range keysBySegment[number] {
+			keys = append(keys, placed.key)
+		}
+	}
+	return keys
 }
 
 // Commit applies mutations in order and atomically, and returns once they are
