@@ -199,12 +199,17 @@ func measureStatus(cluster *clustertest.Cluster, figures map[string]float64) {
 
 // runLoad requires that no create fails, and that every acknowledged one is stored. It returns the output of tenure bench.
 func runLoad(b *testing.B, cluster *clustertest.Cluster, duration time.Duration, flags ...string) string {
+	return runCheckedLoad(b, cluster, duration, flags, nil)
+}
+
+// runCheckedLoad is runLoad with checkFlags for tenure bench check.
+func runCheckedLoad(b *testing.B, cluster *clustertest.Cluster, duration time.Duration, flags, checkFlags []string) string {
 	reportPath := filepath.Join(b.TempDir(), "report.json")
 	output, err := cluster.RunCommand(append([]string{"bench", "--config", cluster.ConfigPath, "--output", reportPath, "--quiet", "--manifest-ratio", "0",
 		"--rate", strconv.Itoa(*createRate), "--warmup", warmupDuration.String(), "--duration", duration.String()}, flags...)...)
 	require.NoError(b, err, output)
 	require.Zero(b, findFigure(b, output, `\bunsent=`))
-	checkOutput, err := cluster.RunCommand("bench", "check", "--config", cluster.ConfigPath, "--samples", "1000", reportPath)
+	checkOutput, err := cluster.RunCommand(append([]string{"bench", "check", "--config", cluster.ConfigPath, "--samples", "1000", reportPath}, checkFlags...)...)
 	require.NoError(b, err, checkOutput)
 	return output
 }

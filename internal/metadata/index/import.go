@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"tenure/internal/cluster/clustermap"
 )
@@ -10,7 +11,7 @@ import (
 // Importer writes entries that arrive in ascending order as one run, without a memtable. It is not safe for concurrent use.
 type Importer struct{ writer runWriter }
 
-// NewImporter returns an Importer into x, which must be empty. x then serves only for further flushes and its manifest: the run keeps no summary in memory.
+// NewImporter returns an Importer of the oldest run of x. x then serves only for further flushes and its manifest: the run keeps no summary in memory.
 func (x *Index) NewImporter() *Importer {
 	return &Importer{runWriter{
 		index: x, beforePut: func(int) error { return x.checkOpen() }, isUrgent: func() bool { return true }, record: runRecord{Name: x.beginWrite(runNamePrefix)},
@@ -40,6 +41,7 @@ func (i *Importer) Finish() error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.inventory.finishWrite(i.writer.record.Name, i.writer.valueCount)
+	runs = slices.Concat(x.state.runs, runs)
 	x.state = &state{active: x.state.active, runs: runs, filters: collectFilters(runs)}
 	return nil
 }
