@@ -11,6 +11,9 @@ TEST_PARALLELISM ?= -p $(shell echo $$(($(WORKERS) < 6 ? $(WORKERS) : 6))) -para
 # Gateways refuse part of this test's burst if other packages' clusters take their CPU time (bug 53), so it runs after those.
 EXCLUSIVE_TESTS := ^TestOverwritesOfOneKeyDuringHandoff$$
 SMOKE_TESTS := ^Test(Contract|Seed.*|UpKeepsDataAndLeavesNoProcess)$$
+# The tests of these packages run in the simulator, and compute for minutes. Their last path components must differ.
+SIMULATED_PACKAGES := $(addprefix internal/,simulation gateway controller cluster/mapstore backend)
+UNIT_TEST_PACKAGES = $(filter-out $(addprefix tenure/,$(SIMULATED_PACKAGES)),$(shell go list ./internal/... ./clients/...))
 # These packages under test/ start no cluster.
 STATIC_TEST_PACKAGES := ./test/architecture ./test/formats ./test/mutants
 CLUSTER_TEST_PACKAGES := $(filter-out $(STATIC_TEST_PACKAGES) ./test/faults,$(wildcard ./test/*))
@@ -26,9 +29,10 @@ ARCHIVE_TOOLS ?= $(CURDIR)/.tools/clients-archive
 # The commit of the release whose cluster version is clusterversion.Oldest. test/upgrade rolls from it.
 PREVIOUS_RELEASE := dfb4f638
 PREVIOUS_BINARY := $(CURDIR)/.tools/tenure-$(PREVIOUS_RELEASE)
+CLIENT_TOOL_MARKERS = $(addsuffix /installed,$(CLIENT_TOOLS) $(HTTP_CLIENT_TOOLS) $(BUILD_TOOLS) $(BUILD_TOOLS)/bazel9 $(BUILD_TOOLS)/turbo $(ARCHIVE_TOOLS))
 BUILD_TOOL_PATH = $(BUILD_TOOLS)/npm/bin:$(BUILD_TOOLS)/bazel/bin:$(BUILD_TOOLS)/nix/bin:$(BUILD_TOOLS)/turbo/bin
 
-.PHONY: test-bazel-remote test-integration test-simulation test-clusters test-scenarios test-race-units test-race-simulation test-race-clusters
+.PHONY: install-tools test-units test-bazel-remote test-integration test-simulation test-clusters test-scenarios test-race-units test-race-simulation test-race-clusters
 .PHONY: test-chart test-known-issues test-clients test-faults simulate test-mutants release test-release test-models bench build build-previous build-race test test-race lint format generate check-generated fuzz clean help
 
 build: ## Build bin/tenure
@@ -41,10 +45,13 @@ test: ## Run the unit tests, a slice of the simulation, and one real cluster
 	go test -short -p $$(($(WORKERS) + 2)) $$(go list ./internal/... ./clients/... | grep -Evx 'tenure/internal/(backend|simulation)') $(STATIC_TEST_PACKAGES)
 	go test -short -run '$(SMOKE_TESTS)' ./internal/backend ./internal/simulation ./test/operations
 
-test-integration: test-simulation test-clusters test-scenarios ## Run the whole simulation, and every test of real clusters
+test-integration: test-units test-simulation test-clusters test-scenarios ## Run the whole simulation, and every test of real clusters
 
-test-simulation: ## Run the tests under internal/ with all of their seeds
-	go test -timeout 30m ./internal/... ./clients/... $(STATIC_TEST_PACKAGES)
+test-units: ## Run the unit tests in full, apart from those of test-simulation
+	go test -timeout 30m $(UNIT_TEST_PACKAGES) $(STATIC_TEST_PACKAGES)
+
+test-simulation: ## Run the long simulated tests with all of their seeds
+	go test -timeout 30m $(addprefix ./,$(SIMULATED_PACKAGES))
 
 test-clusters: $(PREVIOUS_BINARY) ## Run the tests of real clusters, apart from the fault suite
 	TENURE_PREVIOUS_BINARY=$< go test $(TEST_PARALLELISM) -timeout 30m -skip '$(EXCLUSIVE_TESTS)' $(CLUSTER_TEST_PACKAGES)
@@ -56,13 +63,16 @@ test-scenarios: ## Run each scenario of the fault suite once on each backend
 test-race: test-race-units test-race-simulation test-race-clusters ## Run the short unit tests, and clusters under faults, with the race detector
 
 test-race-units:
-	CGO_ENABLED=1 go test -race -short -timeout 30m $$(go list ./internal/... ./clients/... | grep -vx tenure/internal/simulation)
+	CGO_ENABLED=1 go test -race -short -timeout 30m $(UNIT_TEST_PACKAGES)
 
 # Each test has its own process: with many coroutines, the race detector often stops all threads to clear its state.
 test-race-simulation:
-	CGO_ENABLED=1 go test -race -c -o bin/race/simulation.test ./internal/simulation
-	cd internal/simulation && grep -hoP '^func \KTest(?!Main\()\w+' *_test.go | \
-		GOMAXPROCS=2 xargs -P $(WORKERS) -I {} ../../bin/race/simulation.test -test.short -test.timeout 30m -test.run '^{}$$'
+	CGO_ENABLED=1 go test -race -c -o bin/race/ $(addprefix ./,$(SIMULATED_PACKAGES))
+	set -e; for package in $(SIMULATED_PACKAGES); do \
+		names=$$(bin/race/$${package##*/}.test -test.list '^(Test|Fuzz|Example)'); printf "$$package %s\n" $$names; \
+	done >bin/race/tests.txt
+	GOMAXPROCS=2 xargs -a bin/race/tests.txt -P $(WORKERS) -L 1 \
+		sh -c 'cd $$0 && exec "$(CURDIR)/bin/race/$${0##*/}.test" -test.short -test.timeout 30m -test.run "^$$1\$$"'
 
 test-race-clusters: build-race
 	GORACE=halt_on_error=1 TENURE_TEST_BINARY=$(CURDIR)/bin/race/tenure go test ./test/faults -count=1 -run TestFaults -seed-count 2 -scenarios '$(RACE_SCENARIOS)'
@@ -70,8 +80,9 @@ test-race-clusters: build-race
 build-race:
 	CGO_ENABLED=1 go build -race -buildvcs=false -o bin/race/tenure ./cmd/tenure
 
-test-clients: $(BUILD_TOOLS)/bazel9/installed $(BUILD_TOOLS)/turbo/installed
-test-clients: $(CLIENT_TOOLS)/installed $(HTTP_CLIENT_TOOLS)/installed $(BUILD_TOOLS)/installed $(ARCHIVE_TOOLS)/installed ## Run the tools of docs/clients.md (needs micromamba, cc, curl, docker-registry and haproxy)
+install-tools: $(CLIENT_TOOL_MARKERS) $(HELM_TOOLS)/installed $(PREVIOUS_BINARY) ## Install the tests' tools ahead of the targets that need them
+
+test-clients: $(CLIENT_TOOL_MARKERS) ## Run the tools of docs/clients.md (needs micromamba, cc, curl, docker-registry and haproxy)
 	$(CLIENT_TOOLS)/tools/bin/mypy --strict --ignore-missing-imports --cache-dir=/dev/null test/clients/testdata scripts/*.py scripts/deploy/*.py
 	PATH="$(CLIENT_TOOLS)/tools/bin:$(CLIENT_TOOLS)/aws/bin:$(HTTP_CLIENT_TOOLS)/tools/bin:$(HTTP_CLIENT_TOOLS)/gradle/bin:$(BUILD_TOOL_PATH):$(ARCHIVE_TOOLS)/bin:$$PATH:/usr/sbin" \
 		go test $(TEST_PARALLELISM) ./test/clients -count=1 -clients -bazel9-directory $(BUILD_TOOLS)/bazel9/bin
