@@ -18,7 +18,7 @@ At a load of 400 to 600, three tests of test/s3 failed. `TestListingsBesideDelet
 ## Sleeps that stay
 
 The sleeps of test/identity give nodes time for an action that they must not take, such as serving on old disks. No state marks its absence, and a wait for the status's first message would
-end before a wrong timeout could expire. So `letNodesRun` waits until the nodes listen, and only then counts its delay. `TestDeletesFreeAFullStoreWithADeadServer` keeps its 30 s for the same reason.
+end before a wrong timeout could expire. So `ObserveProcesses` waits until the nodes listen, and only then counts its delay. `TestDeletesFreeAFullStoreWithADeadServer` keeps its 30 s for the same reason.
 
 ## A false violation of R12
 

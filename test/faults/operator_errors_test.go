@@ -241,7 +241,7 @@ func newConfigurationScenario(edit func(*config.Config)) func(*fixture, *process
 				node.S3Address = addToPort(node.S3Address, secondPortOffset)
 			}
 		})
-		time.Sleep(time.Second)
+		f.ObserveProcesses(time.Second, variant)
 		f.holdFault()
 		variant.Kill()
 		f.restartProcess(faultTarget)

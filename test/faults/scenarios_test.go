@@ -234,7 +234,7 @@ func runBackendCorruption(f *fixture, faultTarget *process) {
 	f.corruptFiles(faultTarget.DataDirectory, ".segment", ".checkpoint")
 	f.mayExit.Store(faultTarget, nil)
 	f.launchProcess(faultTarget)
-	time.Sleep(time.Second)
+	f.ObserveProcesses(time.Second, faultTarget)
 	f.holdLoad()
 	f.wipeProcess(faultTarget)
 	f.mayExit.Clear()

@@ -217,7 +217,7 @@ func TestSnapshotsLoseNoWriteWhoseWitnessesStartLate(t *testing.T) {
 	f.KillAll()
 	mountSnapshots()
 	f.startAllExcept(servers[1:]...)
-	f.letNodesRun(startDelay)
+	f.ObserveProcesses(startDelay, f.Processes...)
 	f.requireNoWrongAnswer()
 	f.startStopped()
 	f.requireRefusalOrEveryObject()

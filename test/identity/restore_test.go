@@ -179,7 +179,7 @@ func TestRestoreWithoutTheOldestBackendServerIgnoresLaterOnes(t *testing.T) {
 			missed, oldest := f.findProcesses(missedNames...), f.FindProcess("backend-1")
 			f.restoreOnHosts(taken, missed...)
 			f.startProcesses(f.findProcesses("backend-1", "backend-4", "backend-5", "metadata-1", "gateway-1")...)
-			f.letNodesRun(startDelay)
+			f.ObserveProcesses(startDelay, f.Processes...)
 			f.startStopped()
 			if slices.Contains(missed, oldest) { // The two restored servers need the third, as after any loss of power.
 				f.waitForProblem(admin.KindNodeNotReady, "backend-1")
@@ -204,7 +204,7 @@ func TestEmptyDiskTakesNothingFromServersThatMissedARestore(t *testing.T) {
 	missed := f.findProcesses("backend-5", "backend-6")
 	f.restoreOnHosts(taken, missed...)
 	f.startProcesses(append(missed, f.FindProcess("backend-4"))...)
-	f.letNodesRun(startDelay)
+	f.ObserveProcesses(startDelay, f.Processes...)
 	f.startStopped()
 	f.requireRestoredState()
 	f.waitUntilReady(f.FindProcess("backend-4"))
@@ -259,7 +259,7 @@ func TestStorageServerThatMissedARestoreDoesNotBlockTwoBackendRestarts(t *testin
 		process.Kill()
 	}
 	f.startProcesses(missed)
-	f.letNodesRun(startDelay)
+	f.ObserveProcesses(startDelay, f.Processes...)
 	f.startProcesses(restarted...)
 	f.requireRestoredState()
 	f.requireJoinOnEmptyDirectories(missed)

@@ -31,7 +31,7 @@ func TestClusterStartsAtNewAddressesWhileTheOldOnesAreSilent(t *testing.T) {
 			require.NoError(t, process.Start())
 		}
 	}
-	f.letNodesRun(2 * startDelay)
+	f.ObserveProcesses(2*startDelay, f.Processes...)
 	f.startStopped()
 	for _, process := range f.Processes {
 		f.waitUntilReady(process)

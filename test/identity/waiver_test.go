@@ -158,11 +158,11 @@ func TestStatusAdvisesNoRecoveryOnceTheCurrentDisksAreBack(t *testing.T) {
 	mountCurrent := mountSnapshots()
 	f.startAllExcept(silent...)
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
-	f.letNodesRun(startDelay)
+	f.ObserveProcesses(startDelay, f.Processes...)
 	mountCurrent()
 	f.startAllExcept(silent...)
 	f.waitForProblem(admin.KindNodeNotReady, "run 'tenure witness waive storage-1 storage-2'")
-	f.letNodesRun(startDelay)
+	f.ObserveProcesses(startDelay, f.Processes...)
 	f.WaitForState("no problem names a recovery", func() (bool, any) {
 		problems := f.GetAdminClient().ReadStatus().FormatProblems()
 		return !strings.Contains(problems, "tenure recover"), problems

@@ -2,7 +2,6 @@ package identity
 
 import (
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -21,22 +20,6 @@ import (
 
 // startDelay is how long a test lets some nodes run before it starts the others.
 const startDelay = 3 * time.Second
-
-// letNodesRun gives the started processes duration for an action that they must not take, which leaves no state to wait for.
-// It begins once each of them listens, however long that takes.
-func (f *fixture) letNodesRun(duration time.Duration) {
-	f.t.Helper()
-	for _, process := range f.Processes {
-		f.WaitForState(process.Name+" listens or is stopped", func() (bool, any) {
-			connection, err := net.Dial("tcp", process.MonitoringAddress)
-			if err == nil {
-				err = connection.Close()
-			}
-			return err == nil || !process.IsRunning(), err
-		})
-	}
-	time.Sleep(duration)
-}
 
 // startAllExcept starts the stopped processes that are not in omitted, and does not wait for them.
 func (f *fixture) startAllExcept(omitted ...*localcluster.Process) {
@@ -91,7 +74,7 @@ func TestGatewayThatStartsBeforeTheWitnessesUsesNoOldMap(t *testing.T) {
 	f.KillAll()
 	mountSnapshots()
 	f.startAllExcept(f.GetProcesses(config.RoleStorage)...)
-	f.letNodesRun(startDelay)
+	f.ObserveProcesses(startDelay, f.Processes...)
 	f.startStopped()
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
 	f.requireFirstAnswerUnavailable(client)
@@ -109,7 +92,7 @@ func TestMetadataServerThatStartsBeforeMostWitnessesUsesNoOldBackend(t *testing.
 	f.KillAll()
 	mountCurrent := mountSnapshots()
 	f.startAllExcept(servers[1:]...)
-	f.letNodesRun(startDelay)
+	f.ObserveProcesses(startDelay, f.Processes...)
 	f.startStopped()
 	f.requireNoWrongAnswer()
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
@@ -191,7 +174,7 @@ func drainAfterRollback(t *testing.T, beforePowerLoss func(*fixture)) *fixture {
 	}
 	f.requireCommand("drain", servers[3].Name, "--cancel", "--wait", "0")
 	f.requireCommand("drain", servers[0].Name, "--wait", "0")
-	f.letNodesRun(3 * startDelay)
+	f.ObserveProcesses(3*startDelay, f.Processes...)
 	f.startStopped()
 	return f
 }
@@ -273,7 +256,7 @@ func TestMetadataServerAsksAWitnessThatReturnedAfterItsRepair(t *testing.T) {
 	f := rollBackAfterARepairedServerReturns(t)
 	servers := f.GetProcesses(config.RoleStorage)
 	require.NoError(t, servers[1].Start())
-	f.letNodesRun(startDelay)
+	f.ObserveProcesses(startDelay, f.Processes...)
 	f.startAllExcept(servers[2])
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
 	f.requireNoWrongAnswer()
@@ -304,7 +287,7 @@ func TestSnapshotsAreRefusedAfterMostWitnessesMissedTheWrites(t *testing.T) {
 	f.KillAll()
 	mountSnapshots()
 	f.startAllExcept(servers[3:5]...)
-	f.letNodesRun(startDelay)
+	f.ObserveProcesses(startDelay, f.Processes...)
 	f.requireNoWrongAnswer()
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
 }
@@ -320,7 +303,7 @@ func TestLossIsAcceptedAfterABackendDrain(t *testing.T) {
 	f.KillAll()
 	restore(config.RoleBackend)
 	f.startAllExcept(f.GetProcesses(config.RoleMetadata)...)
-	f.letNodesRun(startDelay)
+	f.ObserveProcesses(startDelay, f.Processes...)
 	f.recoverAndStart()
 	f.keys = f.keys[:objectBatchSize]
 	f.requireObjects()

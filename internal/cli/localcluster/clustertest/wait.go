@@ -1,10 +1,13 @@
 package clustertest
 
 import (
+	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cli/localcluster"
 )
 
 const pollInterval = 20 * time.Millisecond
@@ -37,4 +40,20 @@ func (c *Cluster) WaitUntil(description string, predicate func() bool) {
 func (c *Cluster) WaitForState(description string, check func() (isDone bool, state any)) {
 	c.t.Helper()
 	PollState(c.t, ReadyTimeout, description, check)
+}
+
+// ObserveProcesses gives processes duration for an action that they must not take, which leaves no state to wait for.
+// The duration begins once each of them listens or has stopped, so a slow start does not shorten it.
+func (c *Cluster) ObserveProcesses(duration time.Duration, processes ...*localcluster.Process) {
+	c.t.Helper()
+	for _, process := range processes {
+		c.WaitForState(process.Name+" listens or is stopped", func() (bool, any) {
+			connection, err := net.Dial("tcp", process.MonitoringAddress)
+			if err == nil {
+				err = connection.Close()
+			}
+			return err == nil || !process.IsRunning(), err
+		})
+	}
+	time.Sleep(duration)
 }
