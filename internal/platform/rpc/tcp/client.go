@@ -214,7 +214,7 @@ func (c *clientConnection) prepareWrite() (prefix []byte, holdTime time.Duration
 	if holdTime = c.pacer.getHoldTime(now); holdTime > 0 && c.peer.lane == rpc.LaneBatched && c.batch.memoryBytes < maxHeldBytes {
 		return nil, holdTime
 	}
-	c.pacer.recordWrite(now, c.pending.lastID)
+	c.pacer.recordWrite(now, c.pending.lastID, c.batch.frameCount)
 	return c.clock.encodeFrame(now), 0
 }
 

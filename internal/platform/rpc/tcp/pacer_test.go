@@ -10,36 +10,44 @@ import (
 	"tenure/internal/platform/rpc"
 )
 
-// newTrainedPacer returns a pacer whose writes 1 to 100 were each answered after delay, and its time.
-func newTrainedPacer(delay time.Duration) (p *pacer, now time.Duration) {
+// newTrainedPacer returns a pacer whose writes 1 to 100 each had callCount calls and were answered after delay, and its time. They were interval apart.
+func newTrainedPacer(delay, interval time.Duration, callCount int) (p *pacer, now time.Duration) {
 	p, now = &pacer{}, time.Second
 	for callID := range uint64(100) {
-		p.recordWrite(now, callID+1)
-		now += delay
-		p.recordReply(callID+1, func() time.Duration { return now })
+		p.recordWrite(now, callID+1, callCount)
+		p.recordReply(callID+1, func() time.Duration { return now + delay })
+		now += interval
 	}
 	return p, now
 }
 
 func TestPacerHoldsOnlyWhileLatestWriteHasNoReply(t *testing.T) {
-	p, now := newTrainedPacer(10 * time.Millisecond)
+	p, now := newTrainedPacer(10*time.Millisecond, 10*time.Millisecond, 2)
 	getTime := func() time.Duration { return now }
 	require.Zero(t, p.getHoldTime(now), "a lone request must not wait")
-	p.recordWrite(now, 102)
+	p.recordWrite(now, 102, 1)
 	holdTime := p.getHoldTime(now)
 	require.Positive(t, holdTime)
 	require.LessOrEqual(t, p.getHoldTime(now+holdTime), time.Duration(0), "a lost reply must not hold later requests")
 
-	p.recordWrite(now, 103)
+	p.recordWrite(now, 103, 1)
 	require.False(t, p.recordReply(101, getTime))
 	require.Positive(t, p.getHoldTime(now))
 	require.True(t, p.recordReply(103, getTime))
 	require.Zero(t, p.getHoldTime(now))
 }
 
+func TestPacerDoesNotHoldCallsThatAreRarerThanReplies(t *testing.T) {
+	p, now := newTrainedPacer(10*time.Millisecond, 15*time.Millisecond, 1)
+	p.recordWrite(now, 101, 1)
+	require.Zero(t, p.getHoldTime(now))
+	p.recordWrite(now, 200, intervalSampleCount)
+	require.Positive(t, p.getHoldTime(now), "a burst of calls must restore the hold")
+}
+
 func TestPacerBoundsHoldAfterStall(t *testing.T) {
-	p, now := newTrainedPacer(time.Minute)
-	p.recordWrite(now, 101)
+	p, now := newTrainedPacer(time.Minute, time.Minute, 4)
+	p.recordWrite(now, 101, 1)
 	require.LessOrEqual(t, p.getHoldTime(now), maxReplyDelay)
 }
 
