@@ -12,8 +12,12 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-// maxPooledCallCount limits the calls that a batch keeps for its next use.
-const maxPooledCallCount = 256
+const (
+	// maxBlockedTime is how long a call that waits for a backend read, or for its key's turn, may delay the reply to its batch.
+	maxBlockedTime = 30 * time.Millisecond
+	// maxPooledCallCount limits the calls that a batch keeps for its next use.
+	maxPooledCallCount = 256
+)
 
 // deferredReply is never modified.
 var deferredReply = metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: metadatarpc.StatusDeferred}}
@@ -24,7 +28,7 @@ type batchSlot struct {
 	request metadatarpc.Request
 	write   metadatarpc.Write
 	lookup  metadatarpc.Lookup
-	// isBlocked is set while the call waits for anything but the log, which it began at blockedAt. inboundBatch.mutex guards both.
+	// isBlocked is set while the call waits for anything but the log or a readQueue, since blockedAt. inboundBatch.mutex guards both.
 	isBlocked bool
 	blockedAt time.Duration
 }
@@ -43,7 +47,6 @@ func (s *batchSlot) reset() {
 type inboundBatch struct {
 	runtime   sched.Runtime
 	responder rpc.Responder
-	waits     *waitMeter
 	// message.Requests points into slots.
 	message metadatarpc.Batch
 	slots   []*batchSlot
@@ -53,8 +56,10 @@ type inboundBatch struct {
 	reply metadatarpc.BatchReply
 	// pendingCount counts those calls, and handleBatch while it runs.
 	pendingCount int
-	// answered is set once a call has blocked, and wakes deferBlockedCalls. Only that task releases such a batch, unless it has timed out.
+	// answered is set while deferBlockedCalls runs, and wakes it. Only that task releases the batch then.
 	answered sched.Signal
+	// hasDeferred is set if a call may outlast the reply, so that the batch cannot be reused.
+	hasDeferred bool
 }
 
 var batchPool = sync.Pool{New: func() any { return new(inboundBatch) }}
@@ -68,7 +73,7 @@ func (s *Server) handleBatch(message []byte, attachment *buffer.Buffer, responde
 		return
 	}
 	slots := b.slots[:len(b.message.Requests)]
-	b.runtime, b.responder, b.waits, b.pendingCount = s.Endpoint.Runtime, responder, &s.batchWaits, len(slots)+1
+	b.runtime, b.responder, b.pendingCount = s.Endpoint.Runtime, responder, len(slots)+1
 	b.reply.Replies = append(b.reply.Replies[:0], make([]*metadatarpc.Reply, len(slots))...)
 	for _, slot := range slots {
 		s.startCall(&slot.call)
@@ -126,49 +131,58 @@ func (b *inboundBatch) countAnswersAndUnlock(count int) {
 
 // release drops the references to the owner, which the pool would otherwise keep in memory after its incarnation has ended.
 func (b *inboundBatch) release() {
+	if b.hasDeferred {
+		return
+	}
 	for _, slot := range b.slots[:len(b.message.Requests)] {
 		slot.call.owner = nil
 	}
 	if len(b.slots) > maxPooledCallCount {
 		b.slots, b.message.Requests, b.reply.Replies = append([]*batchSlot(nil), b.slots[:maxPooledCallCount]...), nil, nil
 	}
-	b.runtime, b.responder, b.waits, b.answered = nil, nil, nil, nil
+	b.runtime, b.responder, b.answered = nil, nil, nil
 	batchPool.Put(b)
 }
 
-// setBlocked records that call begins or ends a wait for anything but the log. The shard's mutex may be held.
+// setBlocked records that call begins or ends a wait. The shard's mutex may be held.
 func (b *inboundBatch) setBlocked(call *inboundCall, isBlocked bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	slot, now := b.slots[call.batchIndex], b.runtime.Now()
-	if isBlocked {
-		slot.blockedAt = now
-	} else if slot.isBlocked {
-		b.waits.recordWait(slot.blockedAt, now)
+	slot := b.slots[call.batchIndex]
+	if isBlocked && !slot.isBlocked {
+		slot.blockedAt = b.runtime.Now()
 	}
-	if slot.isBlocked = isBlocked; b.answered == nil {
+	if slot.isBlocked = isBlocked; isBlocked && b.answered == nil {
 		b.answered = b.runtime.NewSignal()
 		b.runtime.GoOnLoop(b.deferBlockedCalls)
 	}
 }
 
-// deferBlockedCalls answers the calls that are still blocked when that is overdue, so that a slow read delays only its own key.
+// deferBlockedCalls answers each call that has been blocked for maxBlockedTime, so that a slow read delays only its own key. It returns once none is blocked.
 func (b *inboundBatch) deferBlockedCalls() {
-	for startTime := b.runtime.Now(); !b.waits.isOverdue(startTime, b.runtime.Now()); {
-		if b.answered.Wait(maxBlockedTime) {
+	for answered, timeout := b.answered, maxBlockedTime; timeout != sched.Forever; {
+		if answered.Wait(timeout) {
 			b.release()
 			return
 		}
-	}
-	deferredCount := 0
-	b.mutex.Lock()
-	for index, reply := range b.reply.Replies {
-		if reply == nil && b.slots[index].isBlocked {
-			b.reply.Replies[index] = &deferredReply
-			deferredCount++
+		b.mutex.Lock()
+		deferredCount, now := 0, b.runtime.Now()
+		timeout = sched.Forever
+		for index, reply := range b.reply.Replies {
+			switch slot := b.slots[index]; {
+			case reply != nil || !slot.isBlocked:
+			case now-slot.blockedAt < maxBlockedTime:
+				timeout = min(timeout, slot.blockedAt+maxBlockedTime-now)
+			default:
+				b.reply.Replies[index], b.hasDeferred = &deferredReply, true
+				deferredCount++
+			}
 		}
+		if timeout == sched.Forever {
+			b.answered = nil
+		}
+		b.countAnswersAndUnlock(deferredCount)
 	}
-	b.countAnswersAndUnlock(deferredCount)
 }
 
 // hasExpired reports whether the sender no longer waits for call.

@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"strconv"
 	"testing"
 	"time"
 
@@ -135,34 +134,4 @@ func TestLookupAloneOrInABatchUsesTheCutoffsOfItsStart(t *testing.T) {
 			require.True(t, isReplaced, "the owner has read nothing")
 		})
 	}
-}
-
-func TestIndexReadsThatAreAllSlowAreNotDeferred(t *testing.T) {
-	const keyCount, readDelay = 200, 50 * time.Millisecond
-	runFixture(t, func(*Options) {}, func(f *fixture) {
-		for index := range keyCount {
-			f.requireStatus(metadatarpc.StatusOK, f.newCreate(strconv.Itoa(index)))
-		}
-		f.Sleep(3 * time.Second)
-		readCount, answeredCount := 0, 0
-		f.store.Intercept = func(call backendtest.Call, execute func() error) error {
-			if call.Method == "get" && call.Partition.Class == backend.ClassIndex {
-				readCount++
-				f.Sleep(readDelay)
-			}
-			return execute()
-		}
-		for index := range keyCount {
-			f.client.Go(func() {
-				statuses, err := f.callBatch(&metadatarpc.Batch{Requests: []*metadatarpc.Request{newLookup(strconv.Itoa(index))}})
-				if index >= keyCount/2 && err == nil && statuses[0] == metadatarpc.StatusOK {
-					answeredCount++
-				}
-			})
-			f.client.Sleep(2 * time.Millisecond)
-		}
-		f.client.Sleep(time.Second)
-		require.GreaterOrEqual(t, readCount, keyCount)
-		require.Equal(t, keyCount/2, answeredCount)
-	})
 }

@@ -90,6 +90,12 @@ func (c *inboundCall) getWaiter() commitlog.Waiter {
 	return c.waiter
 }
 
+func (c *inboundCall) markBlocked() {
+	if c.batch != nil {
+		c.batch.setBlocked(c, true)
+	}
+}
+
 func (c *inboundCall) dispatch() {
 	request := c.request
 	c.mapVersion = c.owner.Watcher.GetMap().Version
@@ -201,8 +207,18 @@ func (c *inboundCall) dispatchLookup() {
 	}
 }
 
+// readEntry does not count the wait in the readQueue as blocked, since a resend would wait there too.
 func (c *inboundCall) readEntry(target *shard, current *clustermap.Map) {
-	c.runBlocking(func() {
+	if !c.takeReservation() {
+		c.finish(errOverloaded)
+		return
+	}
+	runtime := c.owner.Endpoint.Runtime
+	c.owner.reads[runtime.GetLoopIndex()].startRead(runtime, func() {
+		if c.dropIfExpired() {
+			return
+		}
+		c.markBlocked()
 		value, found, err := target.index.Get(c.indexKey)
 		if err != nil {
 			c.finish(err)

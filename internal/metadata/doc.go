@@ -23,13 +23,13 @@
 // the patches of a group as one decision.
 //
 // A request of a batch that would wait for a map or a handoff, or that a read blocks for
-// much longer than others (waitMeter), gets StatusDeferred. Its gateway sends it again alone.
+// maxBlockedTime, gets StatusDeferred. Its gateway sends it again alone.
 //
 // # The path of a read
 //
 // A lookup reads the index, and then waits until the last batch that changed its
 // key's slot is committed and a later fence get has returned absent (R5). Lookups
-// that arrive together share that get. A listing reads snapshots in a goroutine.
+// that arrive together share that get, and those that need the backend a readQueue. A listing reads snapshots in a goroutine.
 //
 // # Overload
 //

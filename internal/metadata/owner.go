@@ -33,6 +33,7 @@ type owner struct {
 	patches   patchQueues
 	documents *documentCache
 	hotBodies hotBodies
+	reads     [sched.MaxLoopCount]readQueue
 	// computationSlots is held while patches are applied, pageSlots while a page is read, and preloadSlot while a shard's filters are.
 	computationSlots, pageSlots, preloadSlot *sched.Semaphore
 	// largeUploadSlots is held from the read of over maxSmallUploadPartCount parts until the decision on them.

@@ -63,8 +63,17 @@ func (b *queueBudget) addBytes(target reservation, byteCount int64) {
 	b.getKeyAccount(target.keyHash).Add(byteCount)
 }
 
-// reserveMemory reports whether the call may wait. The reservation lasts until its reply.
+// reserveMemory reports whether the call may wait, and then marks it as blocked.
 func (c *inboundCall) reserveMemory() bool {
+	isReserved := c.takeReservation()
+	if isReserved {
+		c.markBlocked()
+	}
+	return isReserved
+}
+
+// takeReservation reports whether the call has a reservation, which lasts until its reply.
+func (c *inboundCall) takeReservation() bool {
 	if c.reserved.byteCount > 0 {
 		return true
 	}
@@ -78,8 +87,6 @@ func (c *inboundCall) reserveMemory() bool {
 	if !c.owner.queues.reserveMemory(requested) {
 		return false
 	}
-	if c.reserved = requested; c.batch != nil {
-		c.batch.setBlocked(c, true)
-	}
+	c.reserved = requested
 	return true
 }

@@ -95,7 +95,6 @@ type Server struct {
 	// incarnation is the current ID. owner is nil until a map lists that ID as a member.
 	incarnation atomic.Uint64
 	owner       atomic.Pointer[owner]
-	batchWaits  waitMeter
 }
 
 // Start registers the server's methods and follows the published maps.

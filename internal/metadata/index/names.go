@@ -21,7 +21,11 @@ func formatName(prefix string, epoch clustermap.Version, nonce uint64, sequence 
 	return fmt.Sprintf("%s-%016x-%016x-%08x", prefix, uint64(epoch), nonce, sequence)
 }
 
-func getValueKey(name string, number uint32) string { return fmt.Sprintf("%s/%06x", name, number) }
+// getValueKey pads number to six digits. It is on the path of a lookup, where package fmt would grow the task's stack.
+func getValueKey(name string, number uint32) string {
+	digits := strconv.FormatUint(uint64(number), 16)
+	return name + "/000000"[:7-min(len(digits), 6)] + digits
+}
 
 // parseValueKey returns the name and the epoch in key, or ok == false if key has another form.
 func parseValueKey(key string) (name string, epoch clustermap.Version, ok bool) {
