@@ -81,8 +81,8 @@ func (c *inboundCall) sendReply() {
 
 // getWaiter implements submission. From now on, the call waits only for the log.
 func (c *inboundCall) getWaiter() commitlog.Waiter {
-	if c.batch != nil && c.reserved.byteCount > 0 {
-		c.batch.setBlocked(c, false)
+	if c.reserved.byteCount > 0 {
+		c.setBlocked(false)
 	}
 	if c.waiter == nil {
 		c.waiter = c.finish
@@ -90,9 +90,9 @@ func (c *inboundCall) getWaiter() commitlog.Waiter {
 	return c.waiter
 }
 
-func (c *inboundCall) markBlocked() {
+func (c *inboundCall) setBlocked(isBlocked bool) {
 	if c.batch != nil {
-		c.batch.setBlocked(c, true)
+		c.batch.setBlocked(c, isBlocked)
 	}
 }
 
@@ -207,18 +207,13 @@ func (c *inboundCall) dispatchLookup() {
 	}
 }
 
-// readEntry does not count the wait in the readQueue as blocked, since a resend would wait there too.
+// readEntry does not count a wait in the readQueue as blocked, since a resend would wait there too.
 func (c *inboundCall) readEntry(target *shard, current *clustermap.Map) {
-	if !c.takeReservation() {
-		c.finish(errOverloaded)
-		return
-	}
-	runtime := c.owner.Endpoint.Runtime
-	c.owner.reads[runtime.GetLoopIndex()].startRead(runtime, func() {
+	c.startWaiting(c.queueRead, func() {
 		if c.dropIfExpired() {
 			return
 		}
-		c.markBlocked()
+		c.setBlocked(true)
 		value, found, err := target.index.Get(c.indexKey)
 		if err != nil {
 			c.finish(err)
@@ -226,6 +221,12 @@ func (c *inboundCall) readEntry(target *shard, current *clustermap.Map) {
 		}
 		c.confirmLookup(target, current, value, found)
 	})
+}
+
+func (c *inboundCall) queueRead(read func()) {
+	c.setBlocked(false)
+	runtime := c.owner.Endpoint.Runtime
+	c.owner.reads[runtime.GetLoopIndex()].startRead(runtime, read)
 }
 
 func (c *inboundCall) confirmLookup(target *shard, current *clustermap.Map, value []byte, found bool) {

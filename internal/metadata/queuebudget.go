@@ -63,17 +63,8 @@ func (b *queueBudget) addBytes(target reservation, byteCount int64) {
 	b.getKeyAccount(target.keyHash).Add(byteCount)
 }
 
-// reserveMemory reports whether the call may wait, and then marks it as blocked.
+// reserveMemory reports whether the call may wait. The reservation lasts until its reply.
 func (c *inboundCall) reserveMemory() bool {
-	isReserved := c.takeReservation()
-	if isReserved {
-		c.markBlocked()
-	}
-	return isReserved
-}
-
-// takeReservation reports whether the call has a reservation, which lasts until its reply.
-func (c *inboundCall) takeReservation() bool {
 	if c.reserved.byteCount > 0 {
 		return true
 	}
@@ -88,5 +79,6 @@ func (c *inboundCall) takeReservation() bool {
 		return false
 	}
 	c.reserved = requested
+	c.setBlocked(true)
 	return true
 }
