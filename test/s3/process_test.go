@@ -44,6 +44,8 @@ func TestGatewaysOfASharedMachineHaveTheirOwnCores(t *testing.T) {
 		require.NotEqualValues(t, unix.SCHED_NORMAL, attributes.Policy)
 	}
 	require.Equal(t, []int{runtime.NumCPU(), runtime.NumCPU()}, []int{coreCount, allCores.Count()}, "each core must be in exactly one set")
+	require.NoError(t, unix.SchedGetaffinity(cluster.GetProcesses(config.RoleMetadata)[0].GetPID(), &usedCores))
+	require.Equal(t, allCores, usedCores, "a metadata server may run on every core")
 }
 
 func TestStoppingGatewayServesUntilItsLoadBalancerHasNoticed(t *testing.T) {

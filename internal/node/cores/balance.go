@@ -6,8 +6,6 @@ const (
 	saturatedShare = 0.9
 	// Its load fits into cores if it would use less than fittingShare of them.
 	fittingShare = 0.7
-	// It stops lending them at reclaimingShare, and starts again below fittingShare.
-	reclaimingShare = 0.8
 	// The servers work in bursts and wait for each other, so their cores are saturated from serverSaturatedShare on.
 	serverSaturatedShare = 0.75
 	// Below idleShare, they lose nothing.
@@ -33,21 +31,6 @@ type balance struct {
 	isSharing bool
 	// excessCount counts the latest consecutive samples in which the gateway had too many cores.
 	excessCount int
-	// spareCount counts the samples in which the gateway had time to spare and the servers had not, since either last ended.
-	spareCount int
-}
-
-// isLending reports whether the owners may also run on the gateway's cores. An owner's turns are the longest among the servers',
-// and every step of a commit waits for them, so it gains most from a core without a queue.
-func (b *balance) isLending() bool { return b.spareCount >= releaseSampleCount }
-
-func (b *balance) updateSpareCount(sample usage) {
-	switch ownCount := float64(b.ownCount); {
-	case b.isSharing, sample.cpu >= reclaimingShare*ownCount, sample.busy >= saturatedShare*ownCount, sample.serverLoad <= idleShare*sample.serverCount:
-		b.spareCount = 0
-	case sample.cpu < fittingShare*ownCount:
-		b.spareCount = min(b.spareCount+1, releaseSampleCount)
-	}
 }
 
 func (b *balance) applyUsage(sample usage) {
@@ -68,7 +51,6 @@ func (b *balance) applyUsage(sample usage) {
 	case isSaturated && areServersIdle:
 		b.isSharing = true
 	}
-	b.updateSpareCount(sample)
 }
 
 // hasExcess reports whether the gateway should stop sharing, or else give up one core.

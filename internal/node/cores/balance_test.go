@@ -26,34 +26,6 @@ func TestGatewaySharesOnlyIdleCoresAndOnlyWhileItNeedsThem(t *testing.T) {
 	require.Equal(t, 1, state.applySamples(usage{serverLoad: 2, serverCount: 2}, 100).ownCount)
 }
 
-func TestGatewayLendsItsCoresOnlyWhileItHasTimeAndTheServersHaveNone(t *testing.T) {
-	state := balance{defaultCount: 1, maxCount: 1, ownCount: 1}
-	moderate := usage{busy: 0.6, cpu: 0.6, serverLoad: 1.5, serverCount: 2}
-	require.False(t, state.applySamples(moderate, releaseSampleCount-1).isLending())
-	for description, sample := range map[string]usage{
-		"the gateway needs its core":   {busy: 0.85, cpu: 0.85, serverLoad: 1.5, serverCount: 2},
-		"the owners delay the gateway": {busy: 0.95, cpu: 0.5, serverLoad: 1.5, serverCount: 2},
-		"the servers are idle":         {busy: 0.2, cpu: 0.2, serverLoad: 0.5, serverCount: 2},
-	} {
-		require.True(t, state.applySamples(moderate, releaseSampleCount).isLending(), description)
-		require.True(t, state.applySamples(usage{busy: 0.8, cpu: 0.75, serverLoad: 1.5, serverCount: 2}, 100).isLending(), description)
-		require.False(t, state.applySamples(sample, 1).isLending(), description)
-	}
-}
-
-func TestLentCoresAreOnlyForOwnersAndExpire(t *testing.T) {
-	now := time.Now()
-	claims := newClaimTable(&Partition{cores: []int{0, 1, 2, 3}, gatewayNames: []string{"first", "second"}, defaultCount: 1, maxCount: 1})
-	require.NoError(t, claims.recordClaim(&Claim{GatewayName: "second", CoreCount: 1, IsLending: true}, now))
-	cores, mayExpire := claims.listCores(now, true)
-	require.Equal(t, []int{1, 2, 3}, cores)
-	require.True(t, mayExpire)
-	cores, _ = claims.listServerCores(now)
-	require.Equal(t, []int{2, 3}, cores)
-	cores, _ = claims.listCores(now.Add(claimDuration), true)
-	require.Equal(t, []int{2, 3}, cores)
-}
-
 func TestCoresMoveToTheSaturatedSide(t *testing.T) {
 	const coreCount = 10
 	state := balance{defaultCount: 4, maxCount: 6, ownCount: 4}

@@ -24,7 +24,7 @@ var claimCores = rpc.NewMethod[Claim, rpc.Empty]("cores.claim", rpc.LaneInteract
 type Claim struct {
 	GatewayName string
 	CoreCount   int
-	// IsLending lets the metadata servers run on those cores too.
+	// IsLending is ignored. Builds of version 11 set it to let the metadata servers run on those cores too.
 	IsLending bool
 }
 
@@ -34,14 +34,13 @@ type claimTable struct {
 
 	mutex sync.Mutex
 	// These are indexed like Partition.gatewayNames.
-	areLending  []bool
 	counts      []int
 	expiryTimes []time.Time
 }
 
 func newClaimTable(partition *Partition) *claimTable {
 	count := len(partition.gatewayNames)
-	return &claimTable{partition: partition, areLending: make([]bool, count), counts: make([]int, count), expiryTimes: make([]time.Time, count)}
+	return &claimTable{partition: partition, counts: make([]int, count), expiryTimes: make([]time.Time, count)}
 }
 
 func (t *claimTable) recordClaim(claim *Claim, now time.Time) error {
@@ -52,28 +51,19 @@ func (t *claimTable) recordClaim(claim *Claim, now time.Time) error {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.counts[ordinal], t.areLending[ordinal], t.expiryTimes[ordinal] = claim.CoreCount, claim.IsLending, now.Add(claimDuration)
+	t.counts[ordinal], t.expiryTimes[ordinal] = claim.CoreCount, now.Add(claimDuration)
 	return nil
 }
 
 // listServerCores also reports whether the result may change without a new claim.
 func (t *claimTable) listServerCores(now time.Time) (cores []int, mayExpire bool) {
-	return t.listCores(now, false)
-}
-
-// listCores is listServerCores, with the cores that gateways lend if includesLent is set.
-func (t *claimTable) listCores(now time.Time, includesLent bool) (cores []int, mayExpire bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	counts := make([]int, len(t.counts))
 	for ordinal, expiryTime := range t.expiryTimes {
 		if !now.Before(expiryTime) {
-			t.counts[ordinal], t.areLending[ordinal] = t.partition.defaultCount, false
+			t.counts[ordinal] = t.partition.defaultCount
 		}
-		if !includesLent || !t.areLending[ordinal] {
-			counts[ordinal] = t.counts[ordinal]
-		}
-		mayExpire = mayExpire || counts[ordinal] != t.partition.defaultCount
+		mayExpire = mayExpire || t.counts[ordinal] != t.partition.defaultCount
 	}
-	return t.partition.listServerCores(counts), mayExpire
+	return t.partition.listServerCores(t.counts), mayExpire
 }

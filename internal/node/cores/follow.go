@@ -60,7 +60,7 @@ func (f *follower) setCores(cores []int) error {
 // runServer has no timer while every gateway has its default.
 func (f *follower) runServer(ctx context.Context) error {
 	for {
-		cores, mayExpire := f.claims.listCores(time.Now(), f.isOwner)
+		cores, mayExpire := f.claims.listServerCores(time.Now())
 		if err := f.setCores(cores); err != nil {
 			return err
 		}
@@ -91,7 +91,7 @@ func (f *follower) runGateway(ctx context.Context, ordinal int, endpoint rpc.End
 		serverCores, _ = f.claims.listServerCores(time.Now()) // Another gateway may have taken a core during the sample.
 		sample.serverCount = float64(len(serverCores))
 		state.applyUsage(sample)
-		claim := Claim{GatewayName: f.nodeName, CoreCount: state.ownCount, IsLending: state.isLending()}
+		claim := Claim{GatewayName: f.nodeName, CoreCount: state.ownCount}
 		if claim != sent || claim != defaultClaim && time.Since(claimTime) >= claimInterval {
 			sent, claimTime = claim, time.Now()
 			f.sendClaim(endpoint, new(claim))

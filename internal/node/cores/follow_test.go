@@ -14,7 +14,7 @@ import (
 )
 
 func TestServerLeavesClaimedCoresUntilTheClaimExpires(t *testing.T) {
-	nodes := buildNodes(2, 1)
+	nodes := buildNodes(2, 0, 1)
 	options := tcp.GetDefaultOptions()
 	options.NodeName, options.Secret = nodes[2].Name, []byte("secret")
 	loops := eventlooptest.Start(t)

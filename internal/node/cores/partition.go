@@ -2,7 +2,7 @@ package cores
 
 import "slices"
 
-// Partition divides a machine's cores between its gateways, which each have cores of their own, and its servers, which share the rest.
+// Partition divides a machine's cores between its gateways, which each have cores of their own, and its storage and backend servers, which share the rest.
 type Partition struct {
 	cores []int
 	// gatewayNames is in the order of the configuration.

@@ -1,7 +1,8 @@
 // Package cores divides a machine's cores among the nodes that run on it.
 //
 // Linux wakes a server on the core of the gateway that sent it a batch. The two then wait for each other
-// while another core is idle. So gateways get cores of their own, whose number follows the load. journal/core-placement.md has the measurements.
+// while another core is idle. So gateways get cores of their own, whose number follows the load. Only metadata servers run
+// on any core, since their turns are the servers' longest, and every step of a commit waits for one. journal/core-placement.md has the measurements.
 package cores
 
 import (
@@ -32,7 +33,6 @@ type Plan struct {
 	Partition *Partition
 
 	nodeName   string
-	isOwner    bool
 	otherNodes []rpc.Peer
 }
 
@@ -68,7 +68,7 @@ func ComputePlan(neighbors []config.Node, self config.Node, cores []int) Plan {
 		// An owner needs less than half of its gateways' time, and a spare loop would add hand-offs to each write.
 		plan.ProcessorCount = max(minProcessorCount, plan.ProcessorCount/2)
 	}
-	if gatewayCount == 0 || gatewayCount > roleCoreCount || len(cores) < minDividedCoreCount {
+	if self.Role == config.RoleMetadata || gatewayCount == 0 || gatewayCount > roleCoreCount || len(cores) < minDividedCoreCount {
 		return plan
 	}
 	partition := &Partition{cores: cores, defaultCount: roleCoreCount / gatewayCount}
@@ -77,7 +77,7 @@ func ComputePlan(neighbors []config.Node, self config.Node, cores []int) Plan {
 		if node.Role == config.RoleGateway {
 			partition.gatewayNames = append(partition.gatewayNames, node.Name)
 		}
-		if node.Name != self.Name {
+		if node.Name != self.Name && node.Role != config.RoleMetadata {
 			plan.otherNodes = append(plan.otherNodes, node.GetPeer())
 		}
 	}
@@ -87,7 +87,7 @@ func ComputePlan(neighbors []config.Node, self config.Node, cores []int) Plan {
 		plan.Cores, plan.ProcessorCount = partition.listGatewayCores(slices.Index(partition.gatewayNames, self.Name), partition.defaultCount), loopCount+1
 	}
 	if len(counts) > 1 {
-		plan.Partition, plan.nodeName, plan.isOwner = partition, self.Name, self.Role == config.RoleMetadata
+		plan.Partition, plan.nodeName = partition, self.Name
 	}
 	return plan
 }
