@@ -137,7 +137,8 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [The figures of runs on separate machines](figures-on-separate-machines.md)
 - [Tiers of tests, and lanes in CI](test-tiers.md)
 - [A schema for each type, in place of one digest](schemas.md)
-- [A cluster version that every frame carries](cluster-version.md), with a rehearsal of a real change
+- [A cluster version that every frame carries](cluster-version.md), with a rehearsal, and the first upgrade from a real release
+- [A compact form of objects and outcomes](compact-values.md)
 - [Restarts that clients do not notice](graceful-restarts.md)
 - [An independent check of client histories at format 7](history-check-format-7.md)
 - [An independent check of batched requests, the planner, three copies and jobs](history-check-batches-and-planner.md)

@@ -51,9 +51,47 @@ Each mistake was made first, to see which check names it.
 With all four gated, `go test ./test/upgrade -previous-binary` rolled twelve processes from `4425abf1` to the branch, back, and forward again, with six crashes, and finalized.
 None of 9,074 SDK requests failed, and 8,181 checked attempts kept P1 to P5. The longest outage, crashes included, was 960 ms.
 
+## Rolling from `dfb4f638`
+
+Version 12 is the first real change: [compact values](compact-values.md), and page digests in the backend's merges. `make test-clusters` now builds the released commit, and `test/upgrade` rolls from it.
+That replaces the run between two builds of one tree, which share every reader, and so could not fail on a value that is written too early.
+
+Thirteen processes go forward, back and forward again, with six crashes, and finalize. New in the test are a backup every 5 s, and a job's writes to a bucket with three copies.
+A restore point holds the index values unchanged, so the test counts both forms there. Before the finalization it finds no compact one, and the old binary verifies the archive and restores from it.
+Afterwards it finds both forms, the new binary restores from the same archive, and the old one refuses it. Both runs were on a machine with a load above 150.
+
+| To | SDK requests, none failed | Checked attempts, with P1 to P5 kept | Longest outage, crashes included | Compact objects and outcomes: before; after |
+|---|---|---|---|---|
+| `26fc8997` | 31,812 | 39,734 | 1,162 ms | 0; 772 of 3,033 and 6,459 of 35,303 |
+| `a182162a` | 23,920 | 24,489 | 984 ms | 0; 774 of 1,884 and 4,140 of 23,963 |
+
+## The median around the finalization
+
+In `scripts/bench-upgrade` the median had [risen to 44 to 391 ms](graceful-restarts.md#real-processes) in the last step. My first guess was the chain of synced writes of `identity.json`, one for each hop of the new version.
+But the rise began with the gateways' restarts. The script started each node under `taskset`, and a node whose affinity differs from its parent's takes those cores for its own.
+So a restarted gateway had an event loop for each core but one, where `tenure up` had given it one in all. The script now sets its own affinity, and prints the count.
+
+| 12/4/4 on 8 cores and tmpfs, 8,000/s, one run each | Gateways' loops at the end | Median, ms: no restart | Gateways | Finalization | Longest request there |
+|---|---|---|---|---|---|
+| Before | 84 | 18 | 35 | 77 | 573 |
+| After | 12 | 25 | 24 | 21 | 161 |
+
+Four more runs went from `dfb4f638` to `90cfaab9` at half of their peaks. They had their own 8 cores, on a host that withheld time, and shared the disk with other tests. No request failed, and no answer was wrong.
+
+| Rate | Median, ms: no restart | Finalization | Longest request, ms: no restart | Backend | Storage | Metadata | Gateways | Finalization |
+|---|---|---|---|---|---|---|---|---|
+| 10,638 | 58 | 52 | 342 | 217 | 537 | 334 | 379 | 239 |
+| 7,629 | 49 | 36 | 182 | 186 | 281 | 496 | 172 | 165 |
+| 10,930 | 21 | 88 | 161 | 291 | 285 | **1,376** | 643 | 223 |
+| 6,597 | 139 | 23 | 367 | 416 | 295 | 639 | 420 | 106 |
+
+The third run missed the limit of 1 s. Its median rose from step to step, up to 120 ms, which suggests the shared disk or the host, and that was not traced.
+
+Two attempts at 40/24/24 gave no figure. On 8 cores a restart took almost 2 s, so that 91 would not have fitted the available time. On 18 shared cores, with a load of up to 275, the old release completed no request even before the first restart.
+
 ## Left as it is
 
-- A stored field that is set too early, without a new envelope version, is found by no test. Only messages, maps and administrative changes are inspected.
+- A stored field that is set too early, without a new envelope version, is found by no general test. Only compact values, messages, maps and administrative changes are inspected.
 - A server whose disk cannot take the new identity file handles no frame of the new version until it can. The command refuses beside a failed disk, but not beside a full one, whose reserve covers the file.
 - The import of the first release's Pebble store stays in `diskstore.Open`, outside the table: `tenure recover` needs it on a stopped disk.
 - File migrations run at the next start and not at the activation, since the role owns its files while it runs.
