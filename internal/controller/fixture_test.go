@@ -53,7 +53,7 @@ type cluster struct {
 	*simulator.Simulator
 	t        testing.TB
 	options  controller.Options
-	backend  *backendmodel.Hostile
+	backend  *backendmodel.FaultInjectingBackend
 	observer *simulator.Process
 	// newest is the newest map that getMap has read.
 	newest   *clustermap.Map
@@ -82,7 +82,7 @@ func runEmptyCluster(t testing.TB, seed uint64, test func(*cluster)) {
 	t.Helper()
 	require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		c := &cluster{
-			Simulator: s, t: t, options: controller.GetDefaultOptions(), backend: backendmodel.NewHostile(s), observer: s.StartProcess("observer"),
+			Simulator: s, t: t, options: controller.GetDefaultOptions(), backend: backendmodel.NewFaultInjectingBackend(s), observer: s.StartProcess("observer"),
 			metadata: map[string]metadataNode{}, storage: map[string]*simulator.Process{}, devices: map[string]*storagetest.Device{},
 			hosts: map[string]string{}, zones: map[string]string{}, diskHooks: map[string]storagetest.Hook{},
 		}

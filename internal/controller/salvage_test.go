@@ -75,7 +75,7 @@ func (c *cluster) acceptLossOn(values []backendValue, size shape) {
 		c.storage[name].Crash()
 	}
 	c.gateways[0].process.Crash()
-	c.backend, c.newest, c.gateways = backendmodel.NewHostile(c.Simulator), nil, nil
+	c.backend, c.newest, c.gateways = backendmodel.NewFaultInjectingBackend(c.Simulator), nil, nil
 	store := c.backend.Connect(c.observer)
 	for _, stored := range values {
 		require.NoError(c.t, store.Put(stored.partition, stored.key, stored.value))
@@ -236,7 +236,7 @@ func TestRetiredLogIsKeptWhileAShardIsClosed(t *testing.T) {
 		c.restartMetadataServers(size)
 		c.Sleep(2 * flushDelay)
 		values := replaceClass(oldValues, c.stopAndCopyBackend(), backend.ClassControl)
-		c.backend = backendmodel.NewHostile(c.Simulator)
+		c.backend = backendmodel.NewFaultInjectingBackend(c.Simulator)
 		store := c.backend.Connect(c.observer)
 		for _, stored := range values {
 			require.NoError(t, store.Put(stored.partition, stored.key, stored.value))

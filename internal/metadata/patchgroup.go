@@ -25,9 +25,9 @@ var errPatchBaseChanged = errors.New("the version, the rules, the free quota or 
 // It is a single decision in the key's order, in three steps:
 //
 //  1. captureBase, under the shard's mutex, reads the current version and the bucket.
-//  2. prepare, without the mutex, finds the retries, applies the other patches, and stores the
+//  2. prepareGroup, without the mutex, finds the retries, applies the other patches, and stores the
 //     body. Other writes of the key wait meanwhile. Reads of the key, and all other keys, do not.
-//  3. stage, under the mutex, checks what step 1 read again, and stages the version and every outcome.
+//  3. stageGroup, under the mutex, checks what step 1 read again, and stages the version and every outcome.
 type patchGroup struct {
 	patchTarget
 	document *cachedDocument
@@ -86,7 +86,7 @@ func (g *patchGroup) decide(t *transaction) (err error) {
 	case bucket == nil:
 		g.isBucketUnavailable = true
 	case g.isPrepared:
-		err = g.stage(t, bucket)
+		err = g.stageGroup(t, bucket)
 	case o.log.IsOverloaded() || !g.isAdmitted && !o.admitUnflushedWrite():
 		err = errOverloaded
 	default:
@@ -107,7 +107,7 @@ func (g *patchGroup) captureBase(t *transaction, bucket *clustermap.Bucket) (err
 		return err
 	}
 	g.settings, g.clusterMap = bucket, t.clusterMap
-	return t.runBlocking(g.prepare)
+	return t.runBlocking(g.prepareGroup)
 }
 
 func (g *patchGroup) loadVersions(t *transaction) (stored, visible *object.Object, err error) {
@@ -115,7 +115,7 @@ func (g *patchGroup) loadVersions(t *transaction) (stored, visible *object.Objec
 	return stored, t.hideCovered(g.bucket, g.key, stored), err
 }
 
-func (g *patchGroup) prepare() error {
+func (g *patchGroup) prepareGroup() error {
 	if err := g.findRetries(); err != nil {
 		return err
 	}
@@ -324,7 +324,7 @@ func (g *patchGroup) encodeBody() error {
 	return nil
 }
 
-func (g *patchGroup) stage(t *transaction, bucket *clustermap.Bucket) error {
+func (g *patchGroup) stageGroup(t *transaction, bucket *clustermap.Bucket) error {
 	_, current, err := g.loadVersions(t)
 	if err != nil {
 		return err

@@ -74,7 +74,7 @@ func needsNewerMap(current *clustermap.Map, request *metadatarpc.Request) bool {
 // decideWrite applies R15 and R16 to request, and then its operation.
 func decideWrite(t *transaction, request *metadatarpc.Request) (metadatarpc.Outcome, error) {
 	write := &t.write
-	if outcome, err := write.begin(t, request); outcome.Status != metadatarpc.StatusUndecided {
+	if outcome, err := write.beginDecision(t, request); outcome.Status != metadatarpc.StatusUndecided {
 		return outcome, err
 	}
 	handler := &operationHandlers[write.Operation]
@@ -88,9 +88,9 @@ func decideWrite(t *transaction, request *metadatarpc.Request) (metadatarpc.Outc
 	return write.applyLimits(handler.decide(write))
 }
 
-// begin loads the key's current version. It returns StatusUndecided if request
+// beginDecision loads the key's current version. It returns StatusUndecided if request
 // must be decided now, and otherwise its answer or an error.
-func (w *clientWrite) begin(t *transaction, request *metadatarpc.Request) (metadatarpc.Outcome, error) {
+func (w *clientWrite) beginDecision(t *transaction, request *metadatarpc.Request) (metadatarpc.Outcome, error) {
 	*w = clientWrite{transaction: t, Write: request.Write, bucket: findServableBucket(t.clusterMap, request.Bucket), key: request.Key, authorization: request.Authorization}
 	if w.bucket == nil && needsBucket(t.clusterMap, request) || needsNewerMap(t.clusterMap, request) {
 		return metadatarpc.Outcome{Status: metadatarpc.StatusBucketUnavailable}, nil

@@ -128,7 +128,7 @@ func TestCutOfASealedOwnerIsNotConfirmed(t *testing.T) {
 		server := owner.metadata.Server
 		owner.process.Go(func() {
 			cut, startErr := server.StartCut(time.Minute)
-			_, sealErr := commitlog.Seal(owner.process, f.hostile.Connect(owner.process), nil, server.GetReport().Incarnation)
+			_, sealErr := commitlog.Seal(owner.process, f.faultyBackend.Connect(owner.process), nil, server.GetReport().Incarnation)
 			errs = []error{startErr, sealErr, cut.Release()}
 		})
 		require.True(t, f.WaitUntil(time.Minute, func() bool { return errs != nil }))

@@ -56,7 +56,7 @@ type node struct {
 	replicaDisk          *localstore.MemoryDisk
 	// busyTime is the CPU time that limitCPU has charged.
 	busyTime time.Duration
-	// backendClient belongs to the latest process, and is nil with a hostile backend.
+	// backendClient belongs to the latest process, and is nil with a fault-injecting backend.
 	backendClient *backendclient.Client
 	witnessStore  memoryWitnessStore
 	// needsMergeApproval is set from the end of rollBackBackend until the disk has caught up.
@@ -81,11 +81,11 @@ type cluster struct {
 	logger   *slog.Logger
 	nodes    []*node
 	topology backend.Topology
-	// Exactly one of hostile and monitor is set.
-	hostile *backendmodel.Hostile
-	monitor *backendmodel.Monitor
-	ledger  *backendmodel.Ledger
-	maps    mapChecker
+	// Exactly one of faultyBackend and monitor is set.
+	faultyBackend *backendmodel.FaultInjectingBackend
+	monitor       *backendmodel.Monitor
+	ledger        *backendmodel.Ledger
+	maps          mapChecker
 	// lossyStorageNode is the storage server that loses synced data, once one has.
 	lossyStorageNode *node
 	// secondLossyNode has lost its disk together with lossyStorageNode. No synced data is lost after that.
@@ -118,8 +118,8 @@ func newCluster(s *simulator.Simulator, scenario Scenario, logger *slog.Logger) 
 	c := &cluster{Simulator: s, scenario: scenario, logger: logger, topology: backend.Topology{Model: scenario.BackendModel}}
 	c.maps = mapChecker{simulator: s, logger: logger, hashes: map[clustermap.Version]uint64{}, latest: &clustermap.Map{}}
 	if scenario.BackendModel == "" {
-		c.hostile = backendmodel.NewHostile(s)
-		c.ledger = c.hostile.Ledger
+		c.faultyBackend = backendmodel.NewFaultInjectingBackend(s)
+		c.ledger = c.faultyBackend.Ledger
 	} else {
 		c.monitor = backendmodel.NewMonitor(s)
 		c.ledger = c.monitor.Ledger
@@ -216,8 +216,8 @@ func (c *cluster) startRole(n *node) (err error) {
 }
 
 func (c *cluster) connectBackend(process *simulator.Process) (backend.Backend, backend.Hints, error) {
-	if c.hostile != nil {
-		return c.hostile.Connect(process), backend.Hints{}, nil
+	if c.faultyBackend != nil {
+		return c.faultyBackend.Connect(process), backend.Hints{}, nil
 	}
 	client, err := backendclient.New(process.GetEndpoint(), c.topology, backendclient.GetDefaultOptions())
 	if err != nil {

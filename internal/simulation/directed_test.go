@@ -34,7 +34,7 @@ func TestDiskLossDuringPublicationIsRepaired(t *testing.T) {
 		require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 			c := startCluster(s, scenario, slog.New(slog.DiscardHandler))
 			require.NoError(t, c.waitForFormation())
-			c.hostile.SetFaults(backendmodel.Faults{MaxPublicationDelay: 3 * time.Second, FlickerProbability: 0.5})
+			c.faultyBackend.SetFaults(backendmodel.Faults{MaxPublicationDelay: 3 * time.Second, FlickerProbability: 0.5})
 			nextVolumeID, servers := c.maps.latest.NextVolumeID, c.listNodes(roleStorage)
 			for _, n := range servers {
 				c.crashNode(n)() // A restart seals every volume, so the next map allocates new ones.
@@ -46,7 +46,7 @@ func TestDiskLossDuringPublicationIsRepaired(t *testing.T) {
 			}
 			c.wipeDisk(servers[0])()
 			s.Sleep(time.Second)
-			c.hostile.SetFaults(backendmodel.Faults{})
+			c.faultyBackend.SetFaults(backendmodel.Faults{})
 			require.NoError(t, writer.checkRecovery(), "seed=%d", seed)
 		}))
 	}

@@ -156,7 +156,7 @@ func (c *cluster) listAddresses(roles ...roleName) (addresses []string) {
 	for _, n := range c.listNodes(roles...) {
 		addresses = append(addresses, n.name)
 	}
-	if c.hostile != nil && slices.Contains(roles, roleBackend) {
+	if c.faultyBackend != nil && slices.Contains(roles, roleBackend) {
 		addresses = append(addresses, backendmodel.Address)
 	}
 	return addresses
@@ -214,7 +214,7 @@ func (c *cluster) cutFromBackend(n *node) func() {
 
 // cutFromTwoBackendServers leaves n with a quorum of only some partitions, if there are more than three servers.
 func (c *cluster) cutFromTwoBackendServers(n *node) func() {
-	if c.hostile != nil {
+	if c.faultyBackend != nil {
 		return nil
 	}
 	servers := c.listAddresses(roleBackend)
@@ -257,11 +257,11 @@ func (c *cluster) degradeNetwork(*node) func() {
 }
 
 func (c *cluster) degradeBackend(*node) func() {
-	if c.hostile == nil {
+	if c.faultyBackend == nil {
 		return nil
 	}
 	random := c.GetRandom()
-	c.hostile.SetFaults(backendmodel.Faults{
+	c.faultyBackend.SetFaults(backendmodel.Faults{
 		FailureProbability: chooseOne(random, 0.05, 0.3, 1), FlickerProbability: 0.7, ReturnProbability: 0.5,
 		DelayProbability: chooseOne(random, 0.05, 0.5), MaxDelay: chooseOne(random, 200*time.Millisecond, 6*time.Second),
 	})
@@ -280,8 +280,8 @@ func (c *cluster) setBackgroundFaults() {
 		faults.MaxPublicationDelay = c.scenario.MaxPublicationDelay
 	}
 	c.SetConditions(conditions)
-	if c.hostile != nil {
-		c.hostile.SetFaults(faults)
+	if c.faultyBackend != nil {
+		c.faultyBackend.SetFaults(faults)
 	}
 }
 

@@ -8,7 +8,7 @@ func init() {
 }
 
 // cutHostLink blocks the messages from the host source to the host destination, and in reverse unless isOneWay.
-// The hostile backend stays reachable, as a quorum of backend servers does.
+// The fault-injecting backend stays reachable, as a quorum of backend servers does.
 func (c *cluster) cutHostLink(source, destination string, isOneWay bool) func() {
 	return c.cutLinks(c.listHostAddresses(source), c.listHostAddresses(destination), isOneWay)
 }

@@ -91,7 +91,7 @@ func (c *cluster) wipeHost(target *node) func() {
 
 // destroyHost ends the host for good, so the survivors must restore every second copy without an operator.
 func (c *cluster) destroyHost(target *node) func() {
-	isPossible := c.lostHost == "" && c.scenario.Options.Controller.RepairDelay < time.Minute && (c.hostile != nil || c.scenario.Mode == ModeSingle)
+	isPossible := c.lostHost == "" && c.scenario.Options.Controller.RepairDelay < time.Minute && (c.faultyBackend != nil || c.scenario.Mode == ModeSingle)
 	if !isPossible || !c.claimHostDataLoss(target.getHost()) {
 		return nil
 	}

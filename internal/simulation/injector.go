@@ -104,7 +104,7 @@ func (i *injector) runFaults() {
 		kind := chooseOne(i.GetRandom(), i.kinds...)
 		role := cmp.Or(i.scenario.FocusRole, chooseOne(i.GetRandom(), kind.roles...))
 		switch {
-		case role == roleBackend && i.hostile != nil, role == roleGateway && i.scenario.UsesOneGateway:
+		case role == roleBackend && i.faultyBackend != nil, role == roleGateway && i.scenario.UsesOneGateway:
 		case i.scenario.Mode == ModeSingle:
 			if i.injectFault(kind, i.chooseNode(role), singleFaultDuration) {
 				i.Sleep(singleFaultDuration + recoveryDelay)
@@ -186,8 +186,8 @@ func (i *injector) endFaults() {
 		heal()
 	}
 	i.SetConditions(simulator.GetDefaultOptions().Conditions)
-	if i.hostile != nil {
-		i.hostile.SetFaults(backendmodel.Faults{})
+	if i.faultyBackend != nil {
+		i.faultyBackend.SetFaults(backendmodel.Faults{})
 	}
 	i.logger.Info("all faults have ended")
 }

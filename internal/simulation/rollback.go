@@ -31,10 +31,10 @@ func (m *memoryWitnessStore) SaveWitnessRecord(encoded []byte) error {
 	return nil
 }
 
-// connectWitnesses gives n what the checks of R32 need. A hostile backend has no lineages, so only its map versions are compared.
+// connectWitnesses gives n what the checks of R32 need. A fault-injecting backend has no lineages, so only its map versions are compared.
 func (c *cluster) connectWitnesses(n *node, environment *role.Environment) {
 	environment.MetadataServers, environment.StorageServers = c.listOtherPeers(n, roleMetadata), c.listOtherPeers(n, roleStorage)
-	if c.hostile == nil {
+	if c.faultyBackend == nil {
 		n.backendClient, _ = backendmodel.Unwrap(environment.Backend).(*backendclient.Client)
 		environment.BackendClient, environment.WitnessStore = n.backendClient, &n.witnessStore
 	}

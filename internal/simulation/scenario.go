@@ -29,7 +29,7 @@ const maxClockRate = 1.25
 // Scenario is the cluster, workload and fault mix of one run.
 type Scenario struct {
 	Seed uint64
-	// BackendModel selects a replicated backend. If it is empty, the hostile backend is used.
+	// BackendModel selects a replicated backend. If it is empty, the fault-injecting backend is used.
 	BackendModel backend.Model
 	Mode         FaultMode
 

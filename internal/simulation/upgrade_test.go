@@ -10,7 +10,6 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/node/role"
-	"tenure/internal/platform/sched"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -25,21 +24,14 @@ func TestUpgradeUnderFaults(t *testing.T) {
 		if scenario := NewScenario(seed); scenario.Mode == ModeOverlapping && scenario.FocusRole == "" {
 			scenario.UpgradesCluster, scenario.FaultSelectionProbability, scenario.faultKinds = true, 1, kinds
 			scenario.FaultDuration, scenario.MeanFaultInterval = 15*time.Second, 400*time.Millisecond
-			if len(scenarios)%2 == 0 { // Only backend servers pass versions on. With the hostile backend, the map must do that.
+			if len(scenarios)%2 == 0 { // Only backend servers pass versions on. With the fault-injecting backend, the map must do that.
 				scenario.BackendModel, scenario.BackendCount = backend.ModelOrdered, max(3, scenario.HostCount)
 			}
 			scenarios = append(scenarios, scenario)
 		}
 	}
-	results := make([]Result, len(scenarios))
-	_ = sched.RunParallel(sched.NewSystem(), len(scenarios), *workerCount, func(index int) error {
-		results[index] = Run(scenarios[index], getLogOutput())
-		return nil
-	})
 	var summary Summary
-	for index, result := range results {
-		summary.AddResult(scenarios[index], result)
-	}
+	runScenarios(&summary, scenarios)
 	t.Log(summary.String())
 	require.NoError(t, summary.GetError())
 	for _, kind := range []string{

@@ -55,8 +55,10 @@ func TestPublishedMapsFormOneChainUnderDuelingCandidates(t *testing.T) {
 	var highestVersion clustermap.Version
 	for seed := range uint64(15) {
 		require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
-			hostile := backendmodel.NewHostile(s)
-			hostile.SetFaults(backendmodel.Faults{FailureProbability: 0.03, DelayProbability: 0.05, MaxDelay: 200 * time.Millisecond, FlickerProbability: 0.5, ReturnProbability: 0.2})
+			faultyBackend := backendmodel.NewFaultInjectingBackend(s)
+			faultyBackend.SetFaults(backendmodel.Faults{
+				FailureProbability: 0.03, DelayProbability: 0.05, MaxDelay: 200 * time.Millisecond, FlickerProbability: 0.5, ReturnProbability: 0.2,
+			})
 			var longest []string
 			var published clustermap.Version
 			checkChain := func(current *clustermap.Map) {
@@ -69,14 +71,14 @@ func TestPublishedMapsFormOneChainUnderDuelingCandidates(t *testing.T) {
 			for id := range clustermap.IncarnationID(3) {
 				process := s.StartProcess(id.String())
 				process.Go(func() {
-					runCandidate(s, hostile.Connect(process), id+1, end, func(next *clustermap.Map) {
+					runCandidate(s, faultyBackend.Connect(process), id+1, end, func(next *clustermap.Map) {
 						checkChain(next)
 						published = max(published, next.Version)
 					})
 				})
 			}
 			reader := s.StartProcess("reader")
-			watcher := NewWatcher(t.Context(), reader, hostile.Connect(reader), GetDefaultOptions(), slog.New(slog.DiscardHandler))
+			watcher := NewWatcher(t.Context(), reader, faultyBackend.Connect(reader), GetDefaultOptions(), slog.New(slog.DiscardHandler))
 			for s.Now() < end {
 				minimum := published
 				if current, err := watcher.Refresh(); err == nil {
@@ -85,7 +87,7 @@ func TestPublishedMapsFormOneChainUnderDuelingCandidates(t *testing.T) {
 				}
 				s.Sleep(s.DrawSkewedDuration(4 * time.Second))
 			}
-			hostile.SetFaults(backendmodel.Faults{})
+			faultyBackend.SetFaults(backendmodel.Faults{})
 			require.GreaterOrEqual(t, watcher.WaitForVersion(published, time.Minute).Version, published)
 			highestVersion = max(highestVersion, published)
 		}))
@@ -152,7 +154,7 @@ func TestDamagedRecordIsAnError(t *testing.T) {
 func TestWatcherSharesAndLimitsReads(t *testing.T) {
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		process := s.StartProcess("reader")
-		store := backendmodel.NewHostile(s).Connect(process)
+		store := backendmodel.NewFaultInjectingBackend(s).Connect(process)
 		watcher := NewWatcher(t.Context(), process, store, GetDefaultOptions(), slog.New(slog.DiscardHandler))
 		_, err := watcher.Refresh()
 		require.ErrorIs(t, err, ErrNoMap)

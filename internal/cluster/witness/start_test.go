@@ -33,7 +33,7 @@ type startFixture struct {
 func runStartFixture(t *testing.T, run func(f *startFixture)) {
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		f, process := &startFixture{Simulator: s, t: t}, s.StartProcess("metadata")
-		store := backendmodel.NewHostile(s).Connect(process)
+		store := backendmodel.NewFaultInjectingBackend(s).Connect(process)
 		f.check = &Check{Endpoint: process.GetEndpoint(), MetadataServers: []rpc.Peer{simulator.GetDefaultPeer("running")}}
 		for index := range 3 {
 			f.check.StorageServers = append(f.check.StorageServers, simulator.GetDefaultPeer(fmt.Sprint("storage-", index)))

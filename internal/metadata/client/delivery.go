@@ -75,7 +75,7 @@ func (d *delivery) run() (*metadatarpc.Reply, error) {
 		if now >= d.deadline {
 			return nil, fmt.Errorf("%w: %w", object.ErrUnavailable, d.failure)
 		}
-		timeout, err := d.advance(now)
+		timeout, err := d.advanceDelivery(now)
 		if errors.Is(err, flow.ErrRefused) {
 			return nil, object.ErrOverloaded
 		} else if err != nil {
@@ -87,8 +87,8 @@ func (d *delivery) run() (*metadatarpc.Reply, error) {
 	}
 }
 
-// advance sends the request if there is a reason to, and returns how long to wait before the next call.
-func (d *delivery) advance(now time.Duration) (timeout time.Duration, err error) {
+// advanceDelivery sends the request if there is a reason to, and returns how long to wait before the next call.
+func (d *delivery) advanceDelivery(now time.Duration) (timeout time.Duration, err error) {
 	current := d.router.watcher.GetMap()
 	incarnation := current.Shards[d.shards[0]].Owner
 	for _, shard := range d.shards[1:] {

@@ -12,11 +12,11 @@ import (
 	"tenure/internal/simulation/simulator"
 )
 
-func TestHostileReachesEveryFaultWithinTheContract(t *testing.T) {
+func TestFaultInjectingBackendReachesEveryFaultWithinTheContract(t *testing.T) {
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
-		hostile, process := NewHostile(s), s.StartProcess("client")
-		hostile.SetFaults(Faults{FailureProbability: 0.3, DelayProbability: 0.3, MaxDelay: time.Second, FlickerProbability: 0.5, ReturnProbability: 0.5})
-		store := NewMonitor(s).Wrap(process, hostile.Connect(process))
+		faultyBackend, process := NewFaultInjectingBackend(s), s.StartProcess("client")
+		faultyBackend.SetFaults(Faults{FailureProbability: 0.3, DelayProbability: 0.3, MaxDelay: time.Second, FlickerProbability: 0.5, ReturnProbability: 0.5})
+		store := NewMonitor(s).Wrap(process, faultyBackend.Connect(process))
 		require.ErrorIs(t, sched.RunParallel(process, 5000, 16, func(index int) (err error) {
 			key := fmt.Sprintf("key/%04d", index/8+s.GetRandom().IntN(4))
 			switch choice := s.GetRandom().IntN(10); {
@@ -39,7 +39,7 @@ func TestHostileReachesEveryFaultWithinTheContract(t *testing.T) {
 
 func TestListSelectsByPrefixAndPosition(t *testing.T) {
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
-		store := NewHostile(s).Connect(s.StartProcess("client"))
+		store := NewFaultInjectingBackend(s).Connect(s.StartProcess("client"))
 		for _, key := range []string{"b2", "a", "b", "c", "b1"} {
 			require.NoError(t, store.Put(backend.Partition{}, key, nil))
 		}
@@ -53,7 +53,7 @@ func TestListSelectsByPrefixAndPosition(t *testing.T) {
 
 func TestSecondValueFailsTheRun(t *testing.T) {
 	require.ErrorContains(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
-		store := NewHostile(s).Connect(s.StartProcess("client"))
+		store := NewFaultInjectingBackend(s).Connect(s.StartProcess("client"))
 		require.NoError(t, store.Put(backend.Partition{}, "key", []byte("first")))
 		_ = store.Put(backend.Partition{}, "key", []byte("second"))
 	}), "R1")
@@ -62,7 +62,7 @@ func TestSecondValueFailsTheRun(t *testing.T) {
 func TestMonitorDetectsALostPut(t *testing.T) {
 	require.ErrorContains(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		monitor, process := NewMonitor(s), s.StartProcess("client")
-		require.NoError(t, monitor.Wrap(process, NewHostile(s).Connect(process)).Put(backend.Partition{}, "key", nil))
-		_, _, _ = monitor.Wrap(process, NewHostile(s).Connect(process)).Get(backend.Partition{}, "key", backend.GetOptions{})
+		require.NoError(t, monitor.Wrap(process, NewFaultInjectingBackend(s).Connect(process)).Put(backend.Partition{}, "key", nil))
+		_, _, _ = monitor.Wrap(process, NewFaultInjectingBackend(s).Connect(process)).Get(backend.Partition{}, "key", backend.GetOptions{})
 	}), "missed a successful put")
 }

@@ -1,4 +1,4 @@
-// Package backendmodel is the backend contract in executable form. Hostile does
+// Package backendmodel is the backend contract in executable form. FaultInjectingBackend does
 // everything that the contract allows. Monitor verifies that another backend
 // does nothing else. Both fail the simulation if a caller breaks R1.
 package backendmodel
@@ -45,7 +45,7 @@ type entry struct {
 	isDeleted bool
 	// isRolledBack is set from RollBack until the next put, which may have another value.
 	isRolledBack bool
-	// visibility is used only by Hostile.
+	// visibility is used only by FaultInjectingBackend.
 	visibility visibility
 }
 

@@ -10,7 +10,7 @@ import (
 	"tenure/internal/simulation/simulator"
 )
 
-// Address is the name to pass to BlockLink to cut a process off from a Hostile backend.
+// Address is the name to pass to BlockLink to cut a process off from a FaultInjectingBackend.
 const Address = "backend"
 
 const (
@@ -25,7 +25,7 @@ const (
 // ErrInjected is the error of every failed call.
 var ErrInjected = errors.New("injected backend failure")
 
-// Faults holds the probabilities of a Hostile backend's misbehavior. With the
+// Faults holds the probabilities of a FaultInjectingBackend's misbehavior. With the
 // zero value, calls are fast and succeed, and each key's visibility is stable.
 type Faults struct {
 	// FailureProbability is the probability that a call fails.
@@ -52,25 +52,27 @@ type visibility struct {
 	remainingGetCount int
 }
 
-// Hostile is one backend shared by all processes.
-type Hostile struct {
+// FaultInjectingBackend is one backend shared by all processes.
+type FaultInjectingBackend struct {
 	*Ledger
 	faults Faults
 }
 
-// NewHostile returns an empty backend with no faults.
-func NewHostile(s *simulator.Simulator) *Hostile { return &Hostile{Ledger: newLedger(s)} }
+// NewFaultInjectingBackend returns an empty backend with no faults.
+func NewFaultInjectingBackend(s *simulator.Simulator) *FaultInjectingBackend {
+	return &FaultInjectingBackend{Ledger: newLedger(s)}
+}
 
 // SetFaults replaces the probabilities.
-func (h *Hostile) SetFaults(faults Faults) { h.faults = faults }
+func (h *FaultInjectingBackend) SetFaults(faults Faults) { h.faults = faults }
 
 // Connect returns process's client.
-func (h *Hostile) Connect(process *simulator.Process) backend.Backend {
-	return &hostileClient{Hostile: h, process: process}
+func (h *FaultInjectingBackend) Connect(process *simulator.Process) backend.Backend {
+	return &faultInjectingClient{FaultInjectingBackend: h, process: process}
 }
 
 // isVisible decides whether a read that started at logical time start sees e.
-func (h *Hostile) isVisible(e *entry, start uint64, operation Operation) bool {
+func (h *FaultInjectingBackend) isVisible(e *entry, start uint64, operation Operation) bool {
 	s := h.simulator
 	switch {
 	case e.isGuaranteed(start):
@@ -105,13 +107,13 @@ func (h *Hostile) isVisible(e *entry, start uint64, operation Operation) bool {
 	return isVisible
 }
 
-type hostileClient struct {
-	*Hostile
+type faultInjectingClient struct {
+	*FaultInjectingBackend
 	process *simulator.Process
 }
 
 // waitForDelivery spends the time of one message between the client and the backend.
-func (c *hostileClient) waitForDelivery(source, destination string) error {
+func (c *faultInjectingClient) waitForDelivery(source, destination string) error {
 	s := c.simulator
 	if s.DrawChance(c.faults.FailureProbability / 2) {
 		s.CountFault("backend call failed")
@@ -132,7 +134,7 @@ func (c *hostileClient) waitForDelivery(source, destination string) error {
 }
 
 // runCall calls execute between the request and the reply, unless the request fails.
-func (c *hostileClient) runCall(execute func()) error {
+func (c *faultInjectingClient) runCall(execute func()) error {
 	if err := c.waitForDelivery(c.process.GetName(), Address); err != nil {
 		return err
 	}
@@ -140,7 +142,7 @@ func (c *hostileClient) runCall(execute func()) error {
 	return c.waitForDelivery(Address, c.process.GetName())
 }
 
-func (c *hostileClient) Put(partition backend.Partition, key string, value []byte) error {
+func (c *faultInjectingClient) Put(partition backend.Partition, key string, value []byte) error {
 	s := c.simulator
 	e, isFirst := c.startPut(Call{c.process, OperationPut, partition, key}, value)
 	if isFirst {
@@ -166,7 +168,7 @@ func (c *hostileClient) Put(partition backend.Partition, key string, value []byt
 	return nil
 }
 
-func (c *hostileClient) Get(partition backend.Partition, key string, options backend.GetOptions) (value []byte, found bool, err error) {
+func (c *faultInjectingClient) Get(partition backend.Partition, key string, options backend.GetOptions) (value []byte, found bool, err error) {
 	state, start := c.startCall(Call{c.process, OperationGet, partition, key})
 	err = c.runCall(func() {
 		if e := state.byKey[key]; e != nil && c.isVisible(e, start, OperationGet) {
@@ -179,7 +181,7 @@ func (c *hostileClient) Get(partition backend.Partition, key string, options bac
 	return value, found, nil
 }
 
-func (c *hostileClient) Delete(partition backend.Partition, keys ...string) error {
+func (c *faultInjectingClient) Delete(partition backend.Partition, keys ...string) error {
 	s := c.simulator
 	state, deleted := c.startDelete(c.process, partition, keys)
 	for _, e := range deleted {
@@ -197,7 +199,7 @@ func (c *hostileClient) Delete(partition backend.Partition, keys ...string) erro
 	return c.runCall(func() {})
 }
 
-func (c *hostileClient) List(partition backend.Partition, prefix, after string, limit int) (keys []string, err error) {
+func (c *faultInjectingClient) List(partition backend.Partition, prefix, after string, limit int) (keys []string, err error) {
 	state, start := c.startCall(Call{c.process, OperationList, partition, prefix})
 	err = c.runCall(func() {
 		for e := range state.scanListed(prefix, after) {
