@@ -20,6 +20,10 @@ At a load of 400 to 600, three tests of test/s3 failed. `TestListingsBesideDelet
 The sleeps of test/identity give nodes time for an action that they must not take, such as serving on old disks. No state marks its absence, and a wait for the status's first message would
 end before a wrong timeout could expire. So `ObserveProcesses` waits until the nodes listen, and only then counts its delay. `TestDeletesFreeAFullStoreWithADeadServer` keeps its 30 s for the same reason.
 
+Of about 50 calls of `time.Sleep` under `test/`, two stood for a state: each gave a process of the fault suite one second to start and do no harm. They now use `ObserveProcesses`.
+The others are the interval of a poll or a load, the fault itself, an observed period, or the resolution of a timestamp. The scenarios with missing backend directories keep their plain 1.5 s,
+since the whole cluster is down then, and a further wait would count toward the outage.
+
 ## A false violation of R12
 
 The simulation compares maps by their encodings. `Map.Roles` had `omitempty`, which omits a nil list but not an emptied one, so two equal maps differed after the last role was deleted.

@@ -49,3 +49,29 @@ of which the kernel had nearly half. So each test now has its own process.
 
 The fault suite has six clusters since it runs three copies too. Beside the other tests of real clusters, on a host that withheld a fifth of the time, three of them missed a limit in the same minute.
 A fourth had an outage of 15 s in a scenario that restarts every node twice. A stall of the shared disk is the likely cause, and was not proven. The suite now runs alone, which costs about ten minutes.
+
+## Work beside the fault suite
+
+At `dfb4f638` CI took 2,348 s on 32 cores. The fault suite kept twelve of them busy for about 950 s, and the tests that only compute took 767 s at the end.
+The figures below are single runs on a crowded machine, at a load of 100 to 300 on 22 cores. So they give CPU time, which is higher there too.
+
+**Why the race detector took 577 s.** Four more packages run many simulations in one process, as `internal/simulation` did. The table is for `-race -short`.
+
+| Package | One process for the package | One process for each test |
+|---|---|---|
+| `gateway`, `controller`, `cluster/mapstore` | 2,606 s of CPU, half of the gateway's in the kernel; the first two were stopped unfinished after 790 and 470 s | 1,561 s with the build, and 464 s on six workers |
+| `backend` | 960 s of CPU, stopped unfinished after 290 s. One test took 123 s | That test took 15 s. With `simulation`, 6,467 s of CPU |
+| All other packages | 1,240 s of CPU; the longest took 213 s | Not changed |
+
+`GOGC=600` and `GOMAXPROCS=1` each changed the CPU time of two such tests by under 5%.
+
+| Option | Decision |
+|---|---|
+| Divide the scenarios among twelve clusters | No. Younger clusters are an easier test, and twice as many would share the disk |
+| Shorten the scenarios | No. They take 3 to 94 s, and wait for states or hold the fault |
+| Compute at idle priority, with the fault suite on all cores | Written, and dropped before any run. Linux wakes a task on a core with only idle-priority work as readily as on a free one, so the lane's duration would be unpredictable |
+| Compute beside the other real clusters | No. They saturate the cores at times |
+| **Give the fault suite 21 cores, the simulated packages 10 and the models one** | Chosen. That lane has about 9,700 s of CPU time, so it ends about when the suite does. At most 23 cores are busy, unlike in the first design of lanes |
+
+The mutants and the other unit tests stay at the end, since they write to the disk. The tools are installed during the lint.
+From those parts, CI should take about 1,650 s. The tests of real clusters cannot gain from another order: `test/identity` and `test/operations` each took over 360 s, and both start early.
