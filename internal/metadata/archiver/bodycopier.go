@@ -40,19 +40,10 @@ type bodyCopier struct {
 type pendingEntry struct {
 	archive.Entry
 	// pieceCount is 0 if the entry needs no copy.
-	pieceCount int
+	pieceCount, size int
 	// readBodies sets reads and err.
 	reads []extent.PieceRead
 	err   error
-}
-
-// joinPieces returns the body. It copies none that has a single piece.
-func (e *pendingEntry) joinPieces() []byte {
-	body := slices.Clip(e.reads[0].Bytes)
-	for _, read := range e.reads[1:] {
-		body = append(body, read.Bytes...)
-	}
-	return body
 }
 
 // addEntry copies pieces, unless that is empty, as the body of entry. An entry that has a body already, or is lost, stays so if the copy fails.
@@ -76,7 +67,7 @@ func (c *bodyCopier) addEntry(entry archive.Entry, pieces []object.Piece) error 
 	for _, piece := range pieces {
 		c.reads = append(c.reads, extent.PieceRead{Piece: piece})
 	}
-	c.pending, c.pendingBytes = append(c.pending, pendingEntry{Entry: entry, pieceCount: len(pieces)}), c.pendingBytes+int(size)
+	c.pending, c.pendingBytes = append(c.pending, pendingEntry{Entry: entry, pieceCount: len(pieces), size: int(size)}), c.pendingBytes+int(size)
 	return c.keepPace(entryCost + pieceCost*int64(len(pieces)) + size)
 }
 
@@ -131,15 +122,19 @@ func (c *bodyCopier) copyLargeBody(pieces []object.Piece, size int64) (spans []a
 	return spans, nil, nil
 }
 
-// readBodies reads the pieces of c.pending, and sets the error of each entry that it cannot read. The bytes are valid until release is called.
-func (c *bodyCopier) readBodies() (release func()) {
-	release = c.Data.ReadPieces(c.reads)
+// readBodies fills remaining with the bodies of c.pending, in order, and sets the error of each that it cannot read.
+func (c *bodyCopier) readBodies(remaining []byte) {
+	for position := range c.reads {
+		length := c.reads[position].Piece.Length
+		c.reads[position].Destination, remaining = remaining[:length], remaining[length:]
+	}
+	c.Data.ReadPieces(c.reads)
 	var incomplete []*pendingEntry
 	reads := c.reads
 	for position := range c.pending {
 		entry := &c.pending[position]
 		entry.reads, reads = reads[:entry.pieceCount], reads[entry.pieceCount:]
-		if slices.ContainsFunc(entry.reads, func(read extent.PieceRead) bool { return read.Bytes == nil }) {
+		if slices.ContainsFunc(entry.reads, func(read extent.PieceRead) bool { return !read.IsRead }) {
 			incomplete = append(incomplete, entry)
 		}
 	}
@@ -154,20 +149,18 @@ func (c *bodyCopier) readBodies() (release func()) {
 		}
 		return nil
 	})
-	return release
 }
 
 func (c *bodyCopier) readRemainingPieces(reads []extent.PieceRead) error {
-	for position, read := range reads {
-		if read.Bytes != nil {
+	for _, read := range reads {
+		if read.IsRead {
 			continue
 		}
 		body, err := c.Data.Open([]object.Piece{read.Piece}, 0, read.Piece.Length)
 		if err != nil {
 			return err
 		}
-		reads[position].Bytes = make([]byte, read.Piece.Length)
-		_, err = io.ReadFull(body, reads[position].Bytes)
+		_, err = io.ReadFull(body, read.Destination)
 		if err = cmp.Or(err, body.Close()); err != nil {
 			return err
 		}
@@ -179,8 +172,10 @@ func (c *bodyCopier) flushBatch() error {
 	if err := c.round.ctx.Err(); err != nil {
 		return err
 	}
-	defer c.readBodies()()
-	bodies := make([][]byte, 0, len(c.pending))
+	batch := buffer.Allocate(c.pendingBytes)
+	defer batch.Release()
+	c.readBodies(batch.Bytes)
+	bodies, remaining := make([][]byte, 0, len(c.pending)), batch.Bytes
 	for position := range c.pending {
 		entry := &c.pending[position]
 		if entry.err != nil {
@@ -188,8 +183,9 @@ func (c *bodyCopier) flushBatch() error {
 				return err
 			}
 		} else if entry.pieceCount > 0 {
-			bodies = append(bodies, entry.joinPieces())
+			bodies = append(bodies, remaining[:entry.size])
 		}
+		remaining = remaining[entry.size:]
 	}
 	spans, err := c.packs.AppendSpans(bodies...)
 	for position := 0; position < len(c.pending) && err == nil; position++ {
@@ -201,7 +197,6 @@ func (c *bodyCopier) flushBatch() error {
 			sched.YieldToRequests()
 		}
 	}
-	clear(c.reads)
 	c.pending, c.reads, c.pendingBytes = c.pending[:0], c.reads[:0], 0
 	return err
 }

@@ -3,7 +3,6 @@ package extent
 import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
-	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/envelope"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
@@ -20,10 +19,11 @@ const (
 	bulkCallCount = 4
 )
 
-// PieceRead asks for the bytes of Piece. Bytes is nil unless they have been read and verified.
+// PieceRead asks for the bytes of Piece in Destination, which has that length. IsRead is set once it holds them, verified.
 type PieceRead struct {
-	Piece object.Piece
-	Bytes []byte
+	Piece       object.Piece
+	Destination []byte
+	IsRead      bool
 }
 
 // bulkCall is one call of storagerpc.ReadPieces, whose reply has byteCount bytes.
@@ -32,22 +32,16 @@ type bulkCall struct {
 	request   storagerpc.PiecesRequest
 	reads     []*PieceRead
 	byteCount int
-	reply     *buffer.Buffer
 }
 
 // ReadPieces reads many small pieces in the background, with one call for each MiB from a server. It makes one attempt,
-// so the caller uses Open for each piece that remains unread. The bytes are those of the replies, and are valid until release is called.
-func (c *Client) ReadPieces(reads []PieceRead) (release func()) {
+// so the caller uses Open for each piece that remains unread.
+func (c *Client) ReadPieces(reads []PieceRead) {
 	calls := c.reader.planBulkCalls(reads)
 	_ = sched.RunParallel(c.runtime, len(calls), bulkCallCount, func(index int) error {
 		c.reader.executeBulkCall(calls[index])
 		return nil
 	})
-	return func() {
-		for _, call := range calls {
-			call.reply.Release()
-		}
-	}
 }
 
 func (r *replicaReader) planBulkCalls(reads []PieceRead) (calls []*bulkCall) {
@@ -98,16 +92,14 @@ func (r *replicaReader) executeBulkCall(planned *bulkCall) {
 		planned.server.markFailing(r.runtime.Now())
 		return
 	}
-	planned.reply = reply.Data
+	defer reply.Data.Release()
 	remaining := reply.Data.GetBytes()
 	if len(remaining) != planned.byteCount {
 		return
 	}
 	for _, read := range planned.reads {
-		end := 1 + read.Piece.Length
-		if content := remaining[1:end:end]; remaining[0] == 1 && envelope.ComputeChecksum(content) == read.Piece.Checksum {
-			read.Bytes = content
-		}
-		remaining = remaining[end:]
+		copy(read.Destination, remaining[1:])
+		read.IsRead = remaining[0] == 1 && envelope.ComputeChecksum(read.Destination) == read.Piece.Checksum
+		remaining = remaining[1+len(read.Destination):]
 	}
 }

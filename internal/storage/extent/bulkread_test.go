@@ -17,17 +17,16 @@ func TestManyPiecesShareACallAndNoWrongByteIsReturned(t *testing.T) {
 		var bodies []extenttest.Body
 		for _, size := range append(slices.Repeat([]int{1, 4088, 9000}, 20), 256<<10, 256<<10+1) {
 			bodies = append(bodies, c.Write(size))
-			reads = append(reads, extent.PieceRead{Piece: bodies[len(bodies)-1].Pieces[0]})
+			reads = append(reads, extent.PieceRead{Piece: bodies[len(bodies)-1].Pieces[0], Destination: make([]byte, size)})
 		}
 		reads[0].Piece.Checksum++
 		reads[1].Piece.Extent++
 		reads[2].Piece.Volume++
 		countUnread := func() (count int) {
-			attempt := slices.Clone(reads)
-			defer c.Client.ReadPieces(attempt)()
-			for index, read := range attempt {
-				if read.Bytes != nil {
-					require.Equal(t, bodies[index].Data, read.Bytes)
+			c.Client.ReadPieces(reads)
+			for index, read := range reads {
+				if read.IsRead {
+					require.Equal(t, bodies[index].Data, read.Destination)
 				} else {
 					count++
 				}
