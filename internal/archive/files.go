@@ -66,3 +66,26 @@ func addRunFiles(sizes map[FileID]int64, source store.Store, run *Run) error {
 	}
 	return err
 }
+
+// FindSparsePacks returns the packs of which shards together need some bytes, but less than half. It reads no body.
+func FindSparsePacks(source store.Store, shards []Shard) (map[FileID]bool, error) {
+	liveBytes, sparse := map[FileID]int64{}, map[FileID]bool{}
+	for _, shard := range shards {
+		for index := range shard.Runs {
+			uses, err := ListRunFiles(source, &shard.Runs[index])
+			if err != nil {
+				return nil, err
+			}
+			for _, use := range uses {
+				liveBytes[use.File] += use.LiveBytes
+			}
+		}
+	}
+	err := store.VisitFiles(source, filePrefixes[FilePack], func(file store.File) error {
+		if id, isValid := parseFileName(FilePack, file.Name); isValid && liveBytes[id] > 0 && 2*liveBytes[id] < file.SizeBytes {
+			sparse[id] = true
+		}
+		return nil
+	})
+	return sparse, err
+}

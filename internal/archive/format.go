@@ -129,7 +129,7 @@ type FileUse struct {
 	File FileID
 	// End is the least size that File must have, and LiveBytes the total Length of the spans.
 	End, LiveBytes int64
-	// WrittenBytes is the highest LiveBytes that File has had in this run, or in one that it replaces.
+	// WrittenBytes is the highest LiveBytes that File has had in this run, or in one that it replaces. Only the release of cluster version 11 reads it.
 	WrittenBytes int64
 }
 

@@ -9,6 +9,7 @@ import (
 	"tenure/internal/archive"
 	"tenure/internal/archive/store"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -56,9 +57,37 @@ func readPackUses(source store.Store, runs []archive.Run) (map[archive.FileID]ar
 	return totals, nil
 }
 
-// selectSparsePacks returns the packs of which a shard needs less than half of what it has put there, those with the least to copy first.
-func selectSparsePacks(totals map[archive.FileID]archive.FileUse) map[archive.FileID]bool {
-	sparse := slices.DeleteFunc(slices.Collect(maps.Values(totals)), func(use archive.FileUse) bool { return 2*use.LiveBytes >= use.WrittenBytes })
+// packSurvey holds the sparse packs of the whole archive. Shards share packs, so no shard can tell from its own runs.
+type packSurvey struct {
+	// lock guards the other fields, and is held while the archive is read.
+	lock        *sched.Semaphore
+	sparsePacks map[archive.FileID]bool
+	// takenAt is the Runtime.Now of the last survey, or 0.
+	takenAt time.Duration
+}
+
+// getSparsePacks surveys the archive at most as often as that is pruned. An old or failed survey only postpones a copy.
+func (s *shipment) getSparsePacks() map[archive.FileID]bool {
+	survey, runtime := &s.survey, s.Endpoint.Runtime
+	survey.lock.Acquire(1, sched.Forever)
+	defer survey.lock.Release(1)
+	if survey.takenAt == 0 || runtime.Now()-survey.takenAt >= getPruneInterval(s.round.keep) {
+		var err error
+		if survey.sparsePacks, err = archive.FindSparsePacks(s.round.target, s.round.base); err != nil {
+			s.Logger.Warn("finding the sparse packs of the archive failed", "error", err)
+		}
+		survey.takenAt = runtime.Now()
+	}
+	return survey.sparsePacks
+}
+
+// selectSparsePacks returns the sparse packs among a shard's totals, those with the least to copy first.
+func (s *shipment) selectSparsePacks(totals map[archive.FileID]archive.FileUse) map[archive.FileID]bool {
+	if len(totals) == 0 {
+		return nil
+	}
+	isSparse := s.getSparsePacks()
+	sparse := slices.DeleteFunc(slices.Collect(maps.Values(totals)), func(use archive.FileUse) bool { return !isSparse[use.File] })
 	slices.SortFunc(sparse, func(left, right archive.FileUse) int {
 		return cmp.Or(cmp.Compare(left.LiveBytes, right.LiveBytes), cmp.Compare(left.File.Nonce, right.File.Nonce))
 	})

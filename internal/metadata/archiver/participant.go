@@ -31,6 +31,7 @@ type participant struct {
 	*environment
 	// changed is broadcast when a shipment ends, or its pace changes.
 	changed sched.Condition
+	survey  packSurvey
 
 	mutex   sync.Mutex
 	current *ownerRound
@@ -64,6 +65,7 @@ type ownerRound struct {
 
 func startParticipant(shared *environment) *participant {
 	p, endpoint := &participant{environment: shared}, shared.Endpoint
+	p.survey.lock = sched.NewSemaphore(endpoint.Runtime, 1)
 	prepareCut.Handle(endpoint, p.handlePrepare)
 	markCut.Handle(endpoint, p.handleMark)
 	releaseCut.Handle(endpoint, p.handleRelease)

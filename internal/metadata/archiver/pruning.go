@@ -18,6 +18,10 @@ const (
 	maxMissingFileCount = 100_000
 )
 
+func getPruneInterval(keep time.Duration) time.Duration {
+	return min(keep/pruneCount, maxPruneInterval)
+}
+
 // runPruning continues while rounds fail, since it may free the space that they need.
 func (c *coordinator) runPruning() {
 	runtime := c.Endpoint.Runtime
@@ -29,7 +33,7 @@ func (c *coordinator) runPruning() {
 			return
 		}
 		settings := &current.Backup.Settings
-		if startedAt == current.Backup.StartedAt && runtime.Now()-prunedAt < min(settings.Keep/pruneCount, maxPruneInterval) {
+		if startedAt == current.Backup.StartedAt && runtime.Now()-prunedAt < getPruneInterval(settings.Keep) {
 			continue
 		}
 		target, err := c.openArchive(settings)

@@ -49,7 +49,7 @@ func (s *shipment) writeShard(shard *metadata.CutShard, base archive.Shard, chan
 	position := shard.Snapshot.GetFlushPosition()
 	state := archive.Shard{MapVersion: s.request.MapVersion, Epoch: position.Epoch, FlushSequence: position.Sequence, MergedAt: base.MergedAt}
 	if w.isOldest = mergedCount == len(base.Runs); w.isOldest {
-		w.sparsePacks, state.MergedAt = selectSparsePacks(packUses), s.request.ClusterTime
+		w.sparsePacks, state.MergedAt = s.selectSparsePacks(packUses), s.request.ClusterTime
 	}
 	w.output = &bodyCopier{shipment: s, pacer: pacer, run: archive.NewRunWriter(s.blocks, s.options.BlockBytes, packUses)}
 	if err := w.mergeEntries(); err != nil {
