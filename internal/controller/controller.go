@@ -41,7 +41,7 @@ type Dependencies struct {
 	// GetBusyTime returns the total time for which the owner's event loop has not been waiting. It is nil without a loop.
 	GetBusyTime func() time.Duration
 	// RecordChange may be nil. It tells the witnesses of each proposal (R59), and of a change before that is answered (R35). It blocks for a bounded time.
-	RecordChange func()
+	RecordChange func() (isRecorded bool)
 	// MayCreateMap, if set, reports whether a backend without a map is that of an empty cluster, and not of a restore (R51). It blocks for a bounded time.
 	MayCreateMap func() bool
 	// LogWitnesses is nil if no log is copied (R35).

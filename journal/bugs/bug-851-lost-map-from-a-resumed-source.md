@@ -18,6 +18,9 @@ A gateway that still had map 15 was calling the old controller for maps when tha
 | The round, and then the list of the ballots | The first seed of `TestReleasePausesAShardBriefly` took 108 ms, against its limit of 105 |
 | **The round beside that list** | Chosen. The put of the map is the call that must follow the round. In 20 simulated seeds, the longest request of a release went from 88.3 to 89.0 ms on average, and with distant witnesses from 97.0 to 99.3 |
 
+After a failed round, the ballots are listed again. Without that, a controller that was paused in the round sent the put of its lost map, which failed the check of R1
+in `TestServerThatPausesBeforeItsWitnessesAnswerAcknowledgesNoLostCommit`. Replicas skip such a put (R32), but the simulator checks each attempt.
+
 The simulated witnesses have no sync time. A real commit waits for one sync of a small file on most of them.
 
 **Left.** If the round fails, the map is published without it, as an answer is sent without it (P5). Witnesses also decline the first map of a controller that is no member yet, as after a restart of all metadata servers.

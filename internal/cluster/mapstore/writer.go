@@ -32,7 +32,7 @@ var (
 // Writer commits maps under one ballot. After Commit fails with another error than ErrUndecodable, it must not be used again.
 type Writer struct {
 	// RecordProposal, if set, runs a round of the witnesses after each proposal is put (R59). It blocks for a bounded time.
-	RecordProposal func()
+	RecordProposal func() (isRecorded bool)
 
 	runtime sched.Runtime
 	store   backend.Backend
@@ -121,7 +121,11 @@ func (w *Writer) Commit(next *clustermap.Map) error {
 	}
 	waitForRound := w.startRound()
 	highest, err := listFirstKey(w.store, ballotPrefix)
-	if waitForRound(); err != nil {
+	// Without witnesses the list may be a timeout old, and only another read shows a rollback or a successor since.
+	if isRecorded := waitForRound(); err == nil && !isRecorded {
+		highest, err = listFirstKey(w.store, ballotPrefix)
+	}
+	if err != nil {
 		return err
 	}
 	if highest != w.ballot {
@@ -136,16 +140,16 @@ func (w *Writer) Commit(next *clustermap.Map) error {
 }
 
 // startRound calls RecordProposal in the background, so that a commit waits only for the slower of that and the list of the ballots.
-func (w *Writer) startRound() (wait func()) {
+func (w *Writer) startRound() (wait func() (isRecorded bool)) {
 	if w.RecordProposal == nil {
-		return func() {}
+		return func() bool { return true }
 	}
-	ended := w.runtime.NewSignal()
+	isRecorded, ended := false, w.runtime.NewSignal()
 	w.runtime.Go(func() {
-		w.RecordProposal()
+		isRecorded = w.RecordProposal()
 		ended.Notify()
 	})
-	return func() { ended.Wait(sched.Forever) }
+	return func() bool { return ended.Wait(sched.Forever) && isRecorded }
 }
 
 func (w *Writer) formatProposalKey(version clustermap.Version) string {

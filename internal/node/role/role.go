@@ -176,10 +176,10 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	}
 	identity.ServeWatcher(environment.Endpoint, started.Watcher)
 	mapstore.ServeFollowers(ctx, environment.Endpoint, started.Watcher, environment.Backend)
-	var recordChange func()
+	var recordChange func() bool
 	if environment.BackendClient != nil {
 		publisher := startPublisher(ctx, environment, started.Watcher, &server, options)
-		recordChange = publisher.RecordChange
+		recordChange = func() bool { return publisher.RecordCommit(publisher.GetIncarnation()) }
 		options.Metadata.Log.RecordCommit = publisher.RecordForMap
 		options.Metadata.Log.LogWitnesses = logwitness.NewClient(logwitness.ClientDependencies{
 			Endpoint: environment.Endpoint, Watcher: started.Watcher, Backend: environment.BackendClient, ClusterWitnesses: publisher,
