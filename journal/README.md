@@ -99,6 +99,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [The tail of create latency](tail-latency.md)
 - [The tail at 10 million objects](tail-at-ten-million.md)
 - [Where the time goes on four cores](time-on-four-cores.md)
+- [The disk's slow state, and the owners' cores](disk-bursts-and-owner-cores.md)
 - [What delays requests in a full cache](refresh-bursts.md)
 - [The transport between nodes](transport.md)
 - [The cost of TLS between nodes](node-tls.md)
