@@ -48,6 +48,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Index layout: sorted runs or a row per object](index-layout.md)
 - [Listings beside deleted keys, and of common prefixes](listings.md)
 - [Reaching 200 million objects](scale.md)
+- [An owner and a backend server at 30 billion objects](full-servers.md)
 - [Where the time goes](where-the-time-goes.md)
 - [A cache that is larger than its disks](full-cache-disks.md)
 

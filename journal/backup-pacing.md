@@ -49,3 +49,38 @@ which ran three clusters at a time, each on its own six cores. Each pair is with
 **The CPU time got worse**, apart from the first run, and misses the aim of 10% in memory. Small steps need more calls, and the bursts had probably hidden part of their cost by delaying requests into larger batches. All servers together use −4% to 10% more.
 The first copy of 1 GiB did not change: 377, 550 and 554 MiB/s before, and 583, 495 and 555 after, on a disk that wrote 1,900–2,800 MiB/s. In memory it reaches only 750–810 MiB/s, so that disk is not its main limit.
 Both remain the price of a random read of three records and one more transfer for each object. [Packs that storage servers write](online-backup.md#measured) would remove the transfer.
+
+## With 10 million objects
+
+The script had set `--keep` to the interval, so every round of the measurements above merged all archived runs. With 10 million objects that would rewrite the whole index every 5 s. It now keeps 30 days.
+These runs did its steps one by one on a stored cluster. Other work saturated the machine and its disk.
+
+| 8,000 creates/s of 8 KiB on eight reserved cores, alternating, 10 s each | Without a backup | With one |
+|---|---|---|
+| CPU time of all servers, µs for each write | 397, 392, 406 | 402, 453, 452 |
+| Of that, metadata servers; storage servers | 92, 91, 94; 87, 85, 88 | 104, 117, 116; 111, 121, 117 |
+| p99, ms | 81, 142, 68 | 115, 73, 99 |
+
+**The aim of 10% is missed** in two of three pairs, and the p99 is that of the shared disk, so these runs say nothing about it. A start that needs a scan of the 10 million took 18 and 21 s.
+
+| First copy | Time | Peak memory of a metadata server, from about 90 MiB |
+|---|---|---|
+| 2 GiB in objects of 8 KiB, three runs | 171, 186, 175 MiB/s, just after the disk had written 511, 413, 507 | 167–205 MiB |
+| 1 million objects of 64 bytes, in memory | 7 s | 199–218 MiB |
+| 10 million, on disk | 281 s | 235–242 MiB. The filters of the additional objects are 10 MiB of live heap |
+
+**Half of the disk's rate is out of reach on one disk.** A body of 8 KiB lies in three records, so the disk reads 12 KiB and writes 8 for each. If both share its bandwidth, the limit is 40%.
+
+| Share of a profile of the first copy of 8 KiB | Storage server | Metadata server |
+|---|---|---|
+| Submitting the disk reads | 27% | |
+| The socket | 15% | 20% |
+| Copies in the process | 14% | 18% |
+| Checksums | 5% | 9% |
+
+No single cost dominates, and the largest are the kernel's.
+
+- **Packing bodies straight from the replies** (`1b25ce1e`, reverted) removed one of the owner's two copies. It gained nothing in memory (31, 27, 33 µs against 27, 29, 29), and lost on disk (42, 49, 41 against 36, 34, 37). The cause was not found.
+- **Reading a round in the order of addresses** was not built. It merges reads only while an owner has a large share of an extent: a third with three owners, and a 24th with 24. Keys are hashed, so a first copy gains nothing.
+
+What remains is a design in which storage servers write the packs, from sequential reads.
