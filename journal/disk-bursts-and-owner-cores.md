@@ -51,9 +51,9 @@ which ends at about 24,000/s. The owners thus lost those cores at the rates that
 | All servers use all cores | 11.5 / 23.0 | 11.9 / 20.7 | 12.9 / 23.0 |
 
 With 4 KiB at 28,000/s on another machine, the first two rows had 8.0 / 14.3 and 8.9 / 16.1, so the gain needs busy servers. In closed loops of 1, 8, 32, 256 and 1,024 clients, the second row made 3, 14, 19, 7 and 2% more creates than the first.
-So `1b27d9da` confines no owner, and deletes the lending. It then alternated with its parent:
+So `1b27d9da` confines no owner, and deletes the lending. That change, applied to `1b0036b7`, then alternated with it:
 
-| Load | Parent: median; p99, ms | `1b27d9da` |
+| Load | `1b0036b7`: median; p99, ms | With the change |
 |---|---|---|
 | `publish:34000` of 2 KiB, 8 s | 15.7, 14.2, 15.2; 55, 43, 49 | 13.3, 12.0, 10.8; 49, 28, 33 |
 | `publish:20000` of 8 KiB with TLS, empty store, 6 s | 10.9, 8.6; 23, 18 | 9.3, 7.8; 17, 14 |
@@ -75,7 +75,7 @@ The main job decided.
 | All owners start their batches at the same instants | Their puts share syncs | 11 to 18% fewer flushes, and no consistent gain in latency |
 | Merges sleep or call `sched_yield`, put 128 KiB at a time, and skip the sort before a filter | Slow intervals had twice the time in merges | Slice p99 18.2 to 18.8 against 18.9. Pausing all flushes and merges gave 18.9 too, so they were not the cause |
 
-A gateway's garbage collection takes 12 to 37 ms, about every 15 s. With a fast disk, one of six raised an interval's p99 above 26 ms, to 32. It was left.
+A gateway's garbage collection takes 12 to 37 ms, about every 15 s. With a fast disk, six of them coincided with two intervals above 26 ms, at 32 and 35. That was left.
 
 ## Where the time goes
 
