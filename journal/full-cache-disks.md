@@ -40,6 +40,8 @@ The limit is the cache's size, plus what it has evicted since the volumes were c
 - **The copies that a repair would make count too,** up to a twelfth of the space. A restart thus costs a cache that is at the limit of its disks up to that much, and any other nothing.
 - **Each cache may use a whole surplus.** A share by size would evict a small, growing cache beside a large one, on half-empty disks.
 
+Other buckets had [the second problem](bugs/bug-1106-shortage-prolongs-itself.md) too. [The inflow to the last servers](bugs/bug-1107-inflow-to-the-last-servers.md) is still unbounded.
+
 ## What failed
 
 A slack of a tenth. In the simulator, with three disks of 16 MiB that turn over in 400 s, writes got 507 within 40 s of the first eviction. A condemned volume enlarges the headroom by up to a sixteenth of a disk, which left too

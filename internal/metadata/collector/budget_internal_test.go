@@ -24,7 +24,7 @@ func countCondemned(servers []string, liveBytes int64, hostBytes [2]int64) int {
 		relocatableBytes: relocatableBytes, exclusiveBytes: min(relocatableBytes, 400), isUnusable: map[string]bool{"dead": true},
 		serverHosts: map[string]string{"a": "a", "b": "b"}, hostBytes: map[string]int64{"a": hostBytes[0], "b": hostBytes[1]},
 	}
-	return len(buildFirstPlan(current, counts, activity, space, &Options{RelocationBacklogBytes: 1 << 20}).condemned)
+	return len(buildFirstPlan(current, counts, activity, space, &Options{RelocationBacklogBytes: 1 << 20, MaxLivePercent: 90}).condemned)
 }
 
 func TestDegradedVolumesLeaveSpaceForRelocation(t *testing.T) {

@@ -16,6 +16,9 @@ const (
 	// live bytes that it once had. Checksums and padding count as garbage, so the first limit alone could not be closer to 100.
 	shortageLivePercent = 95
 	shortagePeakPercent = 99
+	// shortageBacklogDivisor is the ratio of all stored bytes to the backlog of such volumes. Until one is removed, its copies and its added headroom
+	// take twice its size from clients. So a backlog of the free space's size would prolong the shortage, and with it the copying (bug 1106).
+	shortageBacklogDivisor = 2 * shortageDivisor
 	// A sealed volume is small if it stores less than 1/smallVolumeDivisor of its capacity. Small volumes are merged once
 	// there are more than minSmallVolumeCount, and they are more than 1/smallVolumeShareDivisor of all, since each merge costs a scan.
 	smallVolumeDivisor      = 8
@@ -146,6 +149,9 @@ func (p *plan) selectCandidates(tracker *volumeTracker, candidates []candidate, 
 	// The margin is for failed appends, and is smaller for a single volume. A pending repair may take its space first.
 	spaceLimit, singleVolumeLimit := max(space.relocatableBytes-tracker.sumRepairBytes(space), space.exclusiveBytes)/2, space.relocatableBytes/4*3
 	for _, selected := range candidates {
+		if budget.isSpaceShort && selected.getLiveRatio()*100 >= float64(options.MaxLivePercent) {
+			backlogLimit = min(backlogLimit, p.storedBytes/shortageBacklogDivisor)
+		}
 		switch {
 		case selected.volume.State == clustermap.VolumeOpen:
 			// One at a time, so that writes have other open volumes until the planner replaces it.
