@@ -65,5 +65,5 @@ A filter with one cache line for each key would need a third of the misses, and 
 ## Takeovers
 
 A successor served a shard of 14 million entries 11 to 46 ms after its map, and then loaded filters as the backlog needed them. The longest outages were 1.27, 0.63 and 1.49 s after a kill (empty: 0.45, 0.83, 1.07), and 1.29, 1.35 and 1.46 s after a pause (0.97, 1.98, 0.99).
-Both clusters then had 21 processes, on ten cores in all. On a link of 1 Gbit/s, the 48 MB of filters would add up to 0.4 s, which loopback does not show.
+Each cluster then had 21 processes, on ten cores in all. On a link of 1 Gbit/s, the 48 MB of filters would add up to 0.4 s, which loopback does not show.
 One process that reopens all 14 shards reads 680 MB, and its longest outage was 5.3 and 5.5 s. So a cluster this full needs a successor for each shard or two.
