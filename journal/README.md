@@ -110,6 +110,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Pacing batches by their queueing delay](batch-pacing.md)
 - [The owner's cost for each request and for each commit](owner-batches.md)
 - [What an idle process spends](idle-cost.md)
+- [The cost of a create in a wide cluster](wide-clusters.md)
 
 ## Overload
 

@@ -38,7 +38,7 @@ bazel-remote also works with Tenure as its S3 backend, under no rule, `create-on
 
 ## Where the time goes
 
-The [figures](../docs/bazel.md#speed) come from a machine whose other 20 cores were overloaded, and whose host took 4 to 9% of the time. These are µs of CPU time for each blob, in the cheapest of the three runs:
+The first figures came from a machine whose other 20 cores were overloaded, and whose host took 4 to 9% of the time. These are µs of CPU time for each blob, in the cheapest of the three runs:
 
 | Workload | Gateway | Owners | Storage | Backend | Sum |
 |---|---|---|---|---|---|
@@ -67,3 +67,24 @@ The [figures](../docs/bazel.md#speed) come from a machine whose other 20 cores w
 
 Alternating runs could not show the second gain: they differed by a factor of ten. On tmpfs the backend reads a whole chunk for each block, since it cannot ask the page cache without waiting, so lookups must be measured on a disk.
 There bazel-remote's syncs are free too: in one disturbed run without compression it took 24,500 blobs/s in batches, against our 9,300.
+
+## First lookups
+
+32 callers with 500 digests each put about 5,000 index reads in flight at each owner. Each needed a new stack, all took over 30 ms, and so the owner deferred them and read their blocks again for the resends.
+These are µs for a stored blob's first lookup, in two alternating runs of 4 s on four cores of a busy AMD EPYC virtual machine. The figure depends on the share of entries that are still in memtables, and on the other cores' load:
+the first row had 43 µs after uploads of 2 s.
+
+| Build | Gateway | Owners | Backend | All |
+|---|---|---|---|---|
+| Before | 25, 28 | 51, 56 | 21, 23 | 97, 109 |
+| `da7f1c8f`: a read is overdue after four times the median, up to 240 ms. `9cbbd5a4`: its block is pooled | 13, 15 | 41, 40 | 17, 18 | 73, 74 |
+| **`1b0036b7`: a queue with 256 readers for each loop,** in place of the median | 9, 7 | 31, 23 | 17, 14 | 57, 45 |
+
+- **Stalled reads must not hold the queue,** so its readers are replaced every 30 ms. With 10 ms, that admitted more reads than a cold disk served, and all were deferred again.
+- **One more reader for each overdue read** bounds the delay behind a stalled replica set. Alone it would keep a slow backend overloaded, so it applies only while no overdue read ends.
+- **The queue first started a batch's timer later,** which changed the simulator's schedule: the first seed of `TestReleasePausesAShardBriefly` took 105.5 ms against its limit of 105. The mean of 60 seeds was 87 ms, against 88 in 20 before,
+  and no other reached the limit. `a182162a` restored the earlier order. That seed can fail after any change of the schedule.
+- **The goal of 25 µs is missed:** three later runs took 50 to 67. The backend copies a block of 4 KiB from the page cache and into a socket, and the owner's profile is flat. A backend that searched the block would exceed the contract of four calls.
+
+**Reads.** `c97b2a53` pools a call's data and sends 128 KiB at a time instead of 32. With two clusters on the same cores at once, it and the second row above took 0.74, 0.85 and 0.98 of the CPU time for batched reads,
+and 0.97, 0.93 and 0.81 for single ones. Alternating runs with the third row showed no gain beyond their noise. The servers behind the gateway alone spend 140 to 170 µs on a single read, which is about all that bazel-remote needs.

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// turnCredit is the mean time between turns below which a loop keeps its thread. That costs the
-	// wake-ups of Go's monitor thread, and parking costs about two more for each turn. See journal/idle-cost.md.
+	// wake-ups of Go's monitor thread, and parking costs about two more for each turn. See journal/wide-clusters.md.
 	turnCredit = 8 * time.Millisecond
 	// A loop is busy from minBusyCredit on, so that one exchange of messages does not make it so. It stays busy
 	// until its credit is used up, so that a pause of a peer or of the machine does not park it.
