@@ -127,6 +127,7 @@ func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operatio
 		g.includeFormat1(write, input, scope)
 	}
 	if err := g.admitWrite(write, input.IsAdmitted, bodyBytes); err != nil {
+		g.recycleWrite(write)
 		return nil, err
 	}
 	return write, nil

@@ -36,6 +36,7 @@ No complete fix exists. A 503 on a connection that stays open needs a read and a
 [Batches](../batched-requests.md#not-done) make requests cheaper, and not refusals. Giving them more time takes it from the goodput, and [giving them less](../flow-control.md#open-the-matrixs-misses) was tried and reverted.
 
 [Their share now follows their wait](../flow-control.md#the-refusals-share-follows-their-wait), which raised the goodput by a third, and leaves the excess late.
+[A later rule](../gateway-overload.md) keeps the goodput with fewer connections too, and lets that delay grow only with the square root of their number.
 
 **A burst just above the documented wait is treated as an overload.** The 2,000 writers on a backend of 2 Mbit/s would wait for 2 s, and 683 of 4,000 PUTs were refused, the first after 0.7 s. Two changes were tried, and neither was kept:
 

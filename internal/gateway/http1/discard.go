@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tenure/internal/object"
+	"tenure/internal/platform/eventloop"
 )
 
 const (
@@ -69,6 +70,12 @@ func (c *Connection) discardInput() (keepsOpen bool, err error) {
 		byteCount, _ := c.input.reader.Discard(int(min(discard.remainingBytes, int64(c.input.reader.Buffered()))))
 		discard.remainingBytes, totalBytes = discard.remainingBytes-int64(byteCount), totalBytes+byteCount
 		c.input.releaseIfEmpty()
+	}
+	// Only the next request waits with the refused clients. A body would wait there again for each receive window.
+	if c.wasRefused && discard.remainingBytes > 0 {
+		c.socket.SetClass(eventloop.ClassBulk)
+	} else if c.wasRefused {
+		c.socket.SetClass(eventloop.ClassRefused)
 	}
 	if c.socket.ResetInputDelay(); discard.remainingBytes == 0 {
 		return !discard.isLast, nil

@@ -138,3 +138,24 @@ func TestStoreIsCalledOnlyAfterASmallBodyInShortChunksHasArrived(t *testing.T) {
 	padded := strings.ReplaceAll(encoded, "1\r\n", "0000000001\r\n")
 	f.openConnection().sendText(formatHead(fmt.Sprint("Content-Length: ", len(padded)))+padded).readReply().requireStatus(t, 400, "InvalidRequest")
 }
+
+// The loop itself sends the input of both connections, so it finds them in one poll. Among refused clients, the later input would go first.
+func TestRestOfARefusedBodyDoesNotQueueWithRefusedClients(t *testing.T) {
+	const budgetBytes = 1 << 20
+	f := startFixture(t, func(options *testOptions) { options.MaxBufferedBytes = budgetBytes })
+	f.store.loops.SetClientLoopCount(1)
+	taken, uploading, waiting := f.takeMemory(budgetBytes), f.openConnection(), f.openConnection()
+	formatDelete := func(key string) string {
+		return fmt.Sprintf("DELETE /bucket/%s HTTP/1.1\r\nHost: a\r\n%s\r\n\r\n", key, rootBasicHeader)
+	}
+	uploading.sendText("PUT /bucket/key HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\na").readReply().requireStatus(t, 503, "SlowDown")
+	waiting.sendText("GET /bucket/key HTTP/1.1\r\nHost: a\r\n\r\n").readReply().requireStatus(t, 503, "SlowDown")
+	taken.Release()
+	f.store.loops.GoOnLoop(func() {
+		_, _ = io.WriteString(uploading, "b"+formatDelete("uploading"))
+		_, _ = io.WriteString(waiting, formatDelete("waiting"))
+	})
+	uploading.readReply().requireStatus(t, 204, "")
+	waiting.readReply().requireStatus(t, 204, "")
+	require.Equal(t, "waiting", f.store.getLastWrite().Key)
+}

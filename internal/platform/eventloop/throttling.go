@@ -25,11 +25,11 @@ const (
 )
 
 const (
-	// A refusal costs about a third of a request, so without a limit three times the capacity would leave no time for anything else.
-	// Refused clients get dueRefusedShare only while that can still answer them in time, and otherwise refusedShare.
-	refusedShare, dueRefusedShare = 0.1, 0.4
-	// Their oldest input is due after refusedDueTime. Until then its wait only slows its sender. After refusedOverdueTime, they send more than can be refused.
-	refusedDueTime, refusedOverdueTime = 750 * time.Millisecond, 2 * time.Second
+	// A refusal costs over a third of a request, so answering three times the capacity at once would leave no time for anything else.
+	// Within these limits, the refused clients' share of a busy loop is their longest wait divided by refusedWaitScale. A connection waits with one
+	// request, so that wait settles at the square root of refusedWaitScale times the time to refuse each once. See journal/gateway-overload.md.
+	minRefusedShare, maxRefusedShare = 0.1, 0.5
+	refusedWaitScale                 = 100 * time.Second
 	// maxRefusedCredit bounds the time that refused clients can save up.
 	maxRefusedCredit = 5 * maxClientInputTime
 )
@@ -43,7 +43,7 @@ func (c *Connection) queueInput(now time.Duration) {
 		return
 	}
 	class := c.class
-	if class >= ClassRefused && c.task != nil { // Such as the rest of a refused body, or a TLS handshake.
+	if class >= ClassRefused && c.task != nil { // Such as a TLS handshake.
 		class = ClassBulk
 	}
 	if list := &c.loop.clientInput[class]; c.list != list {
@@ -88,10 +88,7 @@ func (l *Loop) runClientInput() {
 }
 
 func selectRefusedShare(longestWait time.Duration) float64 {
-	if longestWait >= refusedDueTime && longestWait < refusedOverdueTime {
-		return dueRefusedShare
-	}
-	return refusedShare
+	return min(max(float64(longestWait)/float64(refusedWaitScale), minRefusedShare), maxRefusedShare)
 }
 
 func (l *clientList) getLongestWait(now time.Duration) time.Duration {

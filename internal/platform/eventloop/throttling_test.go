@@ -41,13 +41,25 @@ func TestBulkAndRefusedInputYieldToOtherClients(t *testing.T) {
 	require.Equal(t, []ClientClass{ClassRegular, ClassBulk, ClassRefused}, []ClientClass{<-served, <-served, <-served})
 }
 
-func TestRefusedClientsGetMoreTimeOnlyWhileThatAnswersThemInTime(t *testing.T) {
-	for longestWait, expectedShare := range map[time.Duration]float64{100 * time.Millisecond: 0.1, time.Second: 0.4, 3 * time.Second: 0.1} {
+// Each connection sends its next request as soon as the previous one is refused. 32,768 is a gateway's limit of connections.
+func TestRefusedClientsLeaveMostOfTheLoopAndWaitForABoundedTime(t *testing.T) {
+	const refusalTime, stepTime = 40 * time.Microsecond, 10 * time.Millisecond
+	for _, connectionCount := range []int{2000, 4000, 8000, 16000, 32768} {
 		var clients clientList
-		for _, wait := range []time.Duration{longestWait, 0} {
-			new(Connection).moveToList(&clients, time.Minute-wait)
+		for range connectionCount {
+			new(Connection).moveToList(&clients, 0)
 		}
-		require.InDelta(t, expectedShare, selectRefusedShare(clients.getLongestWait(time.Minute)), 0, "longestWait=%s", longestWait)
+		var credit time.Duration
+		for now := time.Duration(0); now < time.Minute; now += stepTime {
+			longestWait := clients.getLongestWait(now)
+			share := selectRefusedShare(longestWait)
+			if share > 0.15 || longestWait > 13*time.Second {
+				t.Fatalf("connectionCount=%d: share=%.2f and longestWait=%v, expected at most 0.15 and 13s", connectionCount, share, longestWait)
+			}
+			for credit += time.Duration(share * float64(stepTime)); credit > 0; credit -= refusalTime {
+				clients.first.moveToList(&clients, now)
+			}
+		}
 	}
 }
 
