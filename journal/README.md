@@ -111,6 +111,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [The owner's cost for each request and for each commit](owner-batches.md)
 - [What an idle process spends](idle-cost.md)
 - [The cost of a create in a wide cluster](wide-clusters.md)
+- [Each role's memory beside `684e2d1`](memory-by-role.md)
 
 ## Overload
 
@@ -119,6 +120,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Memory for slow uploads](slow-uploads.md)
 - [Idle connections, and how connections end](idle-connections.md)
 - [The first seconds of an overload](overload-onset.md)
+- [A gateway whose CPU is the limit](gateway-overload.md)
 
 ## Operation
 

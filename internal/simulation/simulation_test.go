@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"flag"
 	"io"
 	"os"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/sched"
 )
 
@@ -104,10 +102,4 @@ func TestSeedReplaysExactly(t *testing.T) {
 		}
 		return nil
 	}))
-}
-
-// Both seeds have one shard, which another access key floods. Any change of timing can alter their runs.
-func TestFloodOfTheOnlyShardStarvesNoOtherClient(t *testing.T) {
-	t.Parallel()
-	knownissue.Report(t, 365, errors.Join(Run(NewScenario(33701326), getLogOutput()).Err, Run(NewScenario(33702094), getLogOutput()).Err))
 }

@@ -21,7 +21,8 @@ The probes of the same runs, which wait 3 s for an attempt, were answered within
 
 **Why it is open.** No change removed it, so none was kept. A server cannot know its client's timeout, and refusing sooner would refuse the bursts of [bug 53](bug-53-bursts.md).
 
-**Test.** `TestFloodOfTheOnlyShardStarvesNoOtherClient` reports both seeds without failing.
+**Test.** `TestFloodOfTheOwnersStarvesNoClientWithAShortTimeout` floods the owners for 13 s, with the production options. It showed the bug in eight of eight seeds, while clients with a timeout of 3 s got answers.
+It replaces a test of the two seeds, which no longer showed it.
 
 **What keeps the owner busy.** Later changes moved both seeds off the bug. With one shard, the timeout of 300 ms and only this fault, 4 of 150 drawn scenarios still broke P5, by up to 2 s.
 In three of them, only 20 to 85 attempts arrived each second after the flood, so the retries are not what saturates the owner. A count of its messages from 2 s after the flood on showed:
@@ -33,3 +34,13 @@ In three of them, only 20 to 85 attempts arrived each second after the flood, so
 
 The scenarios draw index blocks of 128 or 1,024 bytes and frequent flushes, so the replies are presumably the flushes and merges of the flood's writes, for which the simulator charges as much as for a request.
 The third case has five times as many requests as attempts. Their source was not traced.
+
+**Six more failures.** At `dfb4f638`, 6 of 250 such scenarios broke P5, by up to 1.9 s. Their servers' messages were counted by method:
+
+| Scenarios | What keeps the server busy after the flood | Mean wait of a message |
+|---|---|---|
+| Three with owners as the limit | 620 to 980 replies of backend servers each second, over all owners | 40 to 150 ms |
+| One with owners as the limit | About 300 such replies, and 200 calls of gateways | 20 to 75 ms |
+| Two with storage servers as the limit | Appends of up to one MiB, each of which occupies the simulated server for up to a second | 0.3 to 1 s |
+
+A write needs several round trips, so even waits far below the flow control's target exceed 300 ms. No rule of admission removes them: only a priority for light senders in the queues of every role would, which was not built.

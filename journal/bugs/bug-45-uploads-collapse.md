@@ -193,3 +193,8 @@ Most of those are now refused instead, and 11 to 13 are stored, against 9 to 13.
 Real throttled disks were not measured again. They complete no write for a long time, so they send no report.
 
 A trace of a gateway whose own link has 4 Mbit/s showed why single uploads fail there. The link's queue delays the probes of health by over half a second, so working servers count as silent, and each failover adds a chunk to that queue.
+
+## No simpler rule
+
+The simplest rule would be that a transfer never times out while its server answers. But a disk that completes none of its writes for 20 s cannot be told from one that hangs, and P5 needs a gateway to leave that one within seconds.
+That conclusion is from reading the permits and the attempts above. Nothing further was built.
