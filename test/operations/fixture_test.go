@@ -22,7 +22,7 @@ var writeFixtures = flag.Bool("write-fixtures", false, "replace the fixtures of 
 const (
 	fixtureObjectCount = 20
 	// releasedFormatVersion is the newest format that can no longer change, and so must have fixtures.
-	releasedFormatVersion = 8
+	releasedFormatVersion = 9
 )
 
 func getFixturePath(version int, backend string) string {
