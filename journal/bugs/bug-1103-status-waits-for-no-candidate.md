@@ -16,3 +16,5 @@ The load average was 130 to 240 on 22 cores. The steps are from one restart befo
 **Cause.** The status repeated its call of the controller for 3 s, although every metadata server was waiting for the backend.
 
 **Fix.** It stops once every configured or joined metadata server refuses connections, or has not started its role. `TestStatusWaitsForAnElectionOnlyWhileAMetadataServerMayRun` has each case.
+
+That wait was also two thirds of the fault in both scenarios with missing directories, so the fix had made them easier. They now hold the fault for 4.5 s themselves. The longest outages of three clusters were then 6.1, 6.2 and 6.5 s, at a load average of 120.

@@ -175,7 +175,7 @@ func runMissingPeerDirectories(f *fixture, faultTarget *process) {
 
 // restartWithoutDirectories restarts every node, first without the directories of servers, and then with them.
 func (f *fixture) restartWithoutDirectories(servers []*process) {
-	const formationTime = 1500 * time.Millisecond
+	const formationTime, faultDuration = 1500 * time.Millisecond, 4500 * time.Millisecond
 	defer f.suspendProber()()
 	f.KillAll()
 	for _, p := range servers {
@@ -184,11 +184,13 @@ func (f *fixture) restartWithoutDirectories(servers []*process) {
 	for _, p := range f.Processes {
 		require.NoError(f.t, p.Start())
 	}
+	faultEnd := time.After(faultDuration)
 	time.Sleep(formationTime)
 	for _, p := range servers {
 		require.Equal(f.t, http.StatusServiceUnavailable, f.getReadinessStatus(p))
 	}
 	f.waitUntilNamed(servers[0].Name)
+	<-faultEnd // The servers must not form a cluster later either, which leaves no state to wait for.
 	for _, p := range servers {
 		f.wipeProcess(p)
 		require.NoError(f.t, os.Rename(p.DataDirectory+".unmounted", p.DataDirectory))
