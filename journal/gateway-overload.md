@@ -53,6 +53,22 @@ These were not kept:
 | Time is spare only if the whole turn has taken under 1 ms | 0.80 against 0.84 C, and 0.92 against 0.86 C |
 | A turn accepts 256 connections, and not 32 | With clients that time out, 13,800 and 10,300 failures, against 11,600 and 16,500. Goodput was the same |
 
+## Results
+
+Gateways as the limit, in two runs of 35 s at 9,900 operations/s. A fourth cluster ran a closed loop of 1,500 clients at the same time, and completed 4,290 and 3,990 requests/s.
+The script's probes found 3,020 to 3,750 operations/s in other runs, so the closed loop is the stricter measure of C.
+
+| Goodput | Of 3,300 operations/s | Of the closed loop |
+|---|---|---|
+| `a182162a`, 9,000 in flight | 0.84, 0.85 | 0.67, 0.73 |
+| `50b751c4`, 9,000 in flight | 0.87, 0.89 | 0.69, 0.77 |
+| `50b751c4`, 3,000 in flight | 1.06, 0.98 | 0.85, 0.84 |
+
+With the script's own probes and 60 s, `a182162a` had 0.87 and 0.76 C. So with 9,000 in flight the target is at the edge, before and after.
+
+The other roles as the limit, with `50b751c4`, probes of 8 s and 25 s of overload, three clusters at a time: owners 0.67, 0.82 C, storage servers 1.11 and 1.26 C, and backend servers 1.02 and 0.79 C.
+Such short probes overestimate C: the owners' first run refused requests at 0.8 C. With the backend, the generator sent only about 2 C. No request failed in any of these runs.
+
 ## What stands in the way
 
 - **Clients that time out.** With a timeout of 2 s and immediate retries, the goodput was 0.3 to 0.6 C with every build, and the overload lasted 4 to over 14 s longer than its cause. With the AWS SDK it was 0.5 to 0.65 C.
