@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their measurements, and what failed.
-A file describes the code of its time. [bugs/](bugs) has one file for each bug, named by its number.
+A file describes the code of its time. [bugs/](bugs) has one file for each bug, named by its number. The title of an [open one](../docs/known-issues.md) says so.
 
 ## Commit and ownership
 

@@ -27,6 +27,7 @@ Commits omitted the server. And a start on that map neither asked nor counted it
 - One such server and a lost host keep a metadata server from starting, as part of bug 274. That state equals the one in which this bug showed. Only a controller publishes the downtime, so the wait does not end with the delay.
 
 **Tests.** `TestFailedServerWithoutVolumesGetsCommitsUntilTheRepairDelay` and `TestStartCountsFailedServersThatMayHaveReturned` catch mutants that remove the delay or either quorum. `TestMetadataServerAsksAWitnessThatReturnedAfterItsRepair` fails on real processes if repaired servers are not asked.
-`TestSnapshotsAreRefusedWhileARepairedWitnessOfAWriteIsDown` and `TestStartAfterALongerRepairDelayDoesNotWaitForRepairedServers` are expected to fail.
+`TestSnapshotsAreRefusedWhileARepairedWitnessOfAWriteIsDown` and `TestStartAfterALongerRepairDelayDoesNotWaitForRepairedServers` were expected to fail. The first case is a [limit of the fault model](../../docs/guarantees.md#beyond-the-fault-model) since `c0ec8e95`, and a waiver ends the second.
+`TestRepairedWitnessOfAWriteReportsItsLossWhenItReturns` and `TestStartAfterALongerRepairDelayNamesAWaiverOfRepairedServers` replace them.
 
 **Cost.** Each failure that lasts for `repair_delay` commits one more map. A start may wait for the timeout of a call to a dead server, 500 ms.

@@ -44,3 +44,5 @@ The third case has five times as many requests as attempts. Their source was not
 | Two with storage servers as the limit | Appends of up to one MiB, each of which occupies the simulated server for up to a second | 0.3 to 1 s |
 
 A write needs several round trips, so even waits far below the flow control's target exceed 300 ms. No rule of admission removes them: only a priority for light senders in the queues of every role would, which was not built.
+
+**On real processes,** the backend servers were limited to 2% of a core, and a client abandoned each attempt after 3 s. When an owner returned, a listing waited 8 to 12 s, and over 10 s in four of five runs. `dfb4f638` shows it too.

@@ -1,4 +1,4 @@
-# Bug 403: an emptied bucket refused writes while the controller was replaced
+# Bug 403: an emptied bucket refused writes while the controller was replaced (partly open)
 
 **Found by** an independent model, testing the core.
 

@@ -1,4 +1,4 @@
-# Bug 45: a few large uploads through several gateways stopped all writes
+# Bug 45: a few large uploads through several gateways stopped all writes (partly open)
 
 **Found by** an independent model, testing under load. The journal already admitted that the gate of uploads limited nothing.
 

@@ -1,4 +1,4 @@
-# Bug 53: bursts were refused before the documented 1.5 s
+# Bug 53: bursts were refused before the documented 1.5 s (partly open)
 
 **Partly fixed. Found by** two independent models, one testing under load and one reading which tests had been loosened.
 

@@ -1,4 +1,4 @@
-# Bug 67: a rolling restart cut off the download of a replaced version
+# Bug 67: a rolling restart cut off the download of a replaced version (partly open)
 
 **Found by** an independent model, testing collection and caches.
 
