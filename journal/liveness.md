@@ -32,7 +32,7 @@ One outage remained, as [bug 740](bugs/bug-740-half-of-the-arbiters.md).
 
 ## Roles
 
-The proposal was to dedicate four members from 24 on. A cluster of 24 owners at 200,000 writes/s would then have 10,000 for each, where lent machines saturated at 9,000. Even one dedicated member raises the
+The proposal was to dedicate four members from 24 on. A cluster of 24 owners at 200,000 writes/s would then have 10,000 for each, where the measured machines saturated at 9,000. Even one dedicated member raises the
 fullest owner from 11 to 12 of 256 shards. A separate planner costs no shard, so that starts at 16. Dedication starts at 48, where it costs 8%. Neither threshold was measured against another.
 
 In the simulation of 300 processes whose metadata servers handle 1,400 messages/s, probing all 60 members in every tick got the controller and a standby marked as slow. So a dedicated member is never marked,

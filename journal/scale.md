@@ -26,8 +26,8 @@ The likely cause is the guest's reporting of free pages to its host, which has a
 
 # A full cache, and an overload that sustained itself
 
-The fill of last round (`2cfa13a`, 586 cores, no reads) ran at 206,381 writes/s for 993 s, with a p50 of 28 ms, a p99 of 105 ms and 505 µs of CPU per write.
-Its ceiling was 297,000 creates/s. This round added 50,000 reads/s, a patched manifest and eviction, on 411 cores. It took five attempts.
+The earlier fill (`2cfa13a`, 586 cores, no reads) ran at 206,381 writes/s for 993 s, with a p50 of 28 ms, a p99 of 105 ms and 505 µs of CPU per write.
+Its ceiling was 297,000 creates/s. The next run added 50,000 reads/s, a patched manifest and eviction, on 411 cores. It took five attempts.
 
 | Attempt | Code | Result at 205,000 writes/s |
 |---|---|---|
@@ -73,7 +73,7 @@ Nothing fixes that yet.
 The run at `9962e02` failed; docs/scale.md at `6a2e6f6` has its figures. Starting the machines took 10 minutes and copying the files 5, which left 30 s of load, on cold connections.
 The idle cluster already changed its controller every 5 s, and former controllers were marked slow. We infer that the controller's own work makes its answers to pings late.
 Next steps, none of them tried: exempt the controller from that rule or make its work cheaper, and let each gateway append to a few volumes, so that it does not open connections to every storage server.
-Last round, 1,000 processes on one machine survived the same kill with a longest request of 3.4 s, before the slow-owner rule and the event loops existed.
+Earlier, 1,000 processes on one machine had survived the same kill with a longest request of 3.4 s, before the slow-owner rule and the event loops existed.
 
 # With the flow control
 
