@@ -48,7 +48,7 @@ A timeout fails a run too. The checker now merges such reads.
 ## Finds
 
 - **Going back after a finalization failed at its first command** if the backup had kept running. `tenure init --from` reads the newest restore point, which the previous release refuses, and has no `--at`.
-  The new release's `init` works with the previous release's nodes and `restore --at`, as [Operations](../docs/operations.md#restart-and-upgrade) now says. `init` itself is unchanged, so the next release will need the same step.
+  The new release's `init` works with the previous release's nodes and `restore --at`, as [Operations](../docs/operations.md#restart-and-upgrade) now says. [`init` has had `--at` since](bugs/bug-1160-init-reads-the-newest-point.md).
 - A restore pins its point only after it has created the target bucket. A point that expires in between leaves that bucket empty, and the error advises write access to the archive, which the command had. No restore lost its point after it had copied an object.
 
 ## Not covered

@@ -43,8 +43,8 @@ func addSourceFlags(command *cobra.Command, atUsage string) *sourceFlags {
 }
 
 // addNewClusterFlags adds the flags with which a command writes the configuration of a cluster that is to be restored.
-func addNewClusterFlags(command *cobra.Command, atUsage string) *sourceFlags {
-	flags := addSourceFlags(command, atUsage)
+func addNewClusterFlags(command *cobra.Command) *sourceFlags {
+	flags := addSourceFlags(command, clusterTimeUsage)
 	command.Flags().StringVar(&flags.secretPath, "secret-file", "",
 		"with --from: a file with the archived cluster's cluster.secret, or its configuration file, whose S3 key is then kept too")
 	return flags
@@ -136,28 +136,29 @@ func (f *sourceFlags) readPoint() (*archiverestore.Source, *archive.Point, error
 	return source, point, err
 }
 
-// prepareSettings returns a function that gives a new configuration what it must share with the archived cluster.
-func (f *sourceFlags) prepareSettings() (func(*config.Config), error) {
+// prepareSettings returns a function that gives a new configuration what it must share with the archived cluster,
+// and the ID of the restore point that it read.
+func (f *sourceFlags) prepareSettings() (configure func(*config.Config), pointID archive.PointID, err error) {
 	source, point, err := f.readPoint()
 	if err != nil {
-		return nil, err
+		return nil, pointID, err
 	}
 	if f.secretPath == "" {
-		return nil, errors.New("--from needs --secret-file, a file with the cluster.secret of the archived cluster, or its configuration file")
+		return nil, pointID, errors.New("--from needs --secret-file, a file with the cluster.secret of the archived cluster, or its configuration file")
 	}
 	archived, err := readArchivedSecrets(f.secretPath)
 	if err != nil {
-		return nil, fmt.Errorf("--secret-file: %w", err)
+		return nil, pointID, fmt.Errorf("--secret-file: %w", err)
 	}
 	if err := source.CheckSecret(archived.Cluster.Secret); err != nil {
-		return nil, fmt.Errorf("--secret-file %s: %w", f.secretPath, err)
+		return nil, pointID, fmt.Errorf("--secret-file %s: %w", f.secretPath, err)
 	}
 	return func(settings *config.Config) {
 		settings.Cluster.Secret, settings.Cluster.ShardCount = archived.Cluster.Secret, len(point.Shards)
 		if archived.S3.AccessKey != "" {
 			settings.S3.AccessKey, settings.S3.SecretKey, settings.S3.Region = archived.S3.AccessKey, archived.S3.SecretKey, archived.S3.Region
 		}
-	}, nil
+	}, point.GetID(), nil
 }
 
 // readArchivedSecrets reads a configuration file, or a file with only the secret, which may still have its key and quotes.

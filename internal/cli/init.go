@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tenure/internal/node/archiverestore"
 	"tenure/internal/node/config"
 )
 
@@ -61,7 +62,7 @@ The number of shards is fixed at the first start, so state the size that you pla
 	flags.IntVar(&options.layout.BasePort, "base-port", config.DefaultBasePort, "first of the 400 ports for calls between nodes and for monitoring")
 	flags.BoolVar(&options.useTLS, "tls", false, "use mutual TLS between nodes (default true, unless every host is a loopback address)")
 	flags.BoolVar(&settings.Monitoring.Pprof, "pprof", false, "serve pprof on every node")
-	options.from = addNewClusterFlags(command, "")
+	options.from = addNewClusterFlags(command)
 	for _, name := range []string{"shard-count", "planned-objects", "planned-writes"} {
 		command.MarkFlagsMutuallyExclusive("from", name)
 	}
@@ -123,7 +124,7 @@ func (o *initOptions) adoptArchivedSettings(settings *config.Config) (creation s
 	if isRestore, err := o.from.isUsed(); !isRestore {
 		return "create", err
 	}
-	configure, err := o.from.prepareSettings()
+	configure, pointID, err := o.from.prepareSettings()
 	if err != nil {
 		return "", err
 	}
@@ -131,6 +132,9 @@ func (o *initOptions) adoptArchivedSettings(settings *config.Config) (creation s
 	location, err := o.from.getLocation()
 	if creation = "restore --from " + location.URL; location.IsBucket() {
 		creation += " --endpoint " + location.Endpoint
+	}
+	if o.from.command.Flags().Changed("at") {
+		creation += " --at " + archiverestore.FormatPointTime(pointID)
 	}
 	return creation, err
 }

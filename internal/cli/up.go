@@ -46,7 +46,7 @@ interruption, repeat the command.`,
 	flags.StringVar(&options.Directory, "dir", defaultDirectory, "directory of the cluster")
 	flags.StringVar(&options.Backend, "backend", "", `metadata backend: ordered or widecolumn (default "ordered")`)
 	hasTLS := flags.Bool("tls", false, "use mutual TLS between nodes, as a cluster on several machines does")
-	from := addNewClusterFlags(command, clusterTimeUsage)
+	from := addNewClusterFlags(command)
 	from.addDamageFlag()
 	numbers := []struct {
 		name, usage                    string
@@ -89,7 +89,7 @@ func prepareLocalRestore(options *localcluster.Options, from *sourceFlags) (err 
 		return err
 	}
 	if _, err = os.Stat(filepath.Join(options.Directory, config.FileName)); errors.Is(err, fs.ErrNotExist) {
-		options.Configure, err = from.prepareSettings()
+		options.Configure, _, err = from.prepareSettings()
 	}
 	return err
 }

@@ -175,6 +175,12 @@ func (s *site) checkWrongSettings(original *archivedSite, arguments []string) {
 	require.NoError(s.t, err)
 	require.Equal(s.t, original.Config.Cluster.Secret, written.Cluster.Secret)
 	require.Equal(s.t, shardCount, written.Cluster.ShardCount)
+
+	// A later release may have written the newest restore point, so --at selects the one that init reads (bug 1160).
+	require.NoError(s.t, os.Remove(configPath))
+	initArguments = append(initArguments, "--secret-file", secretPath, "--at")
+	s.requireFailure("no restore point", append(initArguments, "2001-01-01 00:00")...)
+	require.Regexp(s.t, `tenure restore --from \S+ --at \d{4}-\S+ --config`, s.runCommand(append(initArguments, "latest")...))
 }
 
 // checkCollection deletes the large objects, and waits until a volume from the restore is gone.
