@@ -71,7 +71,10 @@ The figures below are single runs on a crowded machine, at a load of 100 to 300 
 | Shorten the scenarios | No. They take 3 to 94 s, and wait for states or hold the fault |
 | Compute at idle priority, with the fault suite on all cores | Written, and dropped before any run. Linux wakes a task on a core with only idle-priority work as readily as on a free one, so the lane's duration would be unpredictable |
 | Compute beside the other real clusters | No. They saturate the cores at times |
-| **Give the fault suite 21 cores, the simulated packages 10 and the models one** | Chosen. That lane has about 9,700 s of CPU time, so it ends about when the suite does. At most 23 cores are busy, unlike in the first design of lanes |
+| **Give the fault suite 21 cores, the simulated packages 10 and the models one** | Built in `c1bb72ec`, and removed after the run below. That lane has about 9,700 s of CPU time, so it ends about when the suite does. At most 23 cores are busy, unlike in the first design of lanes |
 
 The mutants and the other unit tests stay at the end, since they write to the disk. The tools are installed during the lint.
-From those parts, CI should take about 1,650 s. The tests of real clusters cannot gain from another order: `test/identity` and `test/operations` each took over 360 s, and both start early.
+From those parts, CI should have taken about 1,650 s. The tests of real clusters cannot gain from another order: `test/identity` and `test/operations` each took over 360 s, and both start early.
+
+**In its one full run, on 28 cores, the fault suite passed but took 1,534 s instead of about 950.** It had 18 cores, and the other 14 were busy for most of that time, so the cause is not isolated.
+That cancels the gain, and leaves its limits less slack. So the suite runs alone again, and everything that only computes runs at the end.
