@@ -1,33 +1,72 @@
 package simulation
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"tenure/internal/platform/knownissue"
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cluster/clustermap"
 )
 
-// Without the kills, or without the limit on the CPU, every write takes under a second. Whether one takes over 10 s depends on the seed.
+// handoffTracker finds the latest kill that started or interrupted the handoff of each shard. P5's limit applies from then.
+type handoffTracker struct {
+	*placementFixture
+	// killedAt has the time of each incarnation's kill, or of a later kill of the controller that had to seal it.
+	killedAt  map[clustermap.IncarnationID]time.Duration
+	startedAt map[clustermap.ShardID]time.Duration
+}
+
+func (h *handoffTracker) killNode(n *node) {
+	if n.metadata != nil {
+		h.killedAt[n.metadata.Server.GetReport().Incarnation] = h.Now()
+		for _, member := range h.maps.latest.Members {
+			if h.killedAt[member.Incarnation] > 0 && n.metadata.Controller.IsLeading() {
+				h.killedAt[member.Incarnation] = h.Now()
+			}
+		}
+	}
+	n.process.Crash()
+}
+
+// measureWait returns the time since waitingSince, or since the start of the shard's latest handoff if that is later.
+func (h *handoffTracker) measureWait(shard clustermap.ShardID, waitingSince time.Duration) time.Duration {
+	h.startedAt[shard] = max(h.startedAt[shard], h.killedAt[h.maps.latest.Shards[shard].Owner])
+	return h.Now() - max(waitingSince, h.startedAt[shard])
+}
+
+// A takeover on these saturated CPUs lasts longer than the interval between kills, so one write can wait through several handoffs (bug 1109).
 func TestRepeatedKillsOfBusyMetadataServersKeepP5(t *testing.T) {
-	runPlacementTest(t, newNetworkedScenario(3, 12), func(f *placementFixture) {
+	const shardCount = 12
+	runPlacementTest(t, newNetworkedScenario(3, shardCount), func(f *placementFixture) {
 		f.useNetworkLatency()
 		f.limitCPU(roleMetadata)
-		var violation error
+		handoffs := handoffTracker{f, map[clustermap.IncarnationID]time.Duration{}, map[clustermap.ShardID]time.Duration{}}
+		succeededAt := slices.Repeat([]time.Duration{f.Now()}, shardCount)
+		var longestWait, longestOutage time.Duration
 		stop := f.startLoad(2*time.Millisecond, func(*client) {
-			startedAt := f.Now()
-			if err := f.putDiskObject(mainBucket, f.generateName(coldPrefix)); f.Now()-startedAt > maxOutage {
-				violation = fmt.Errorf("a write took %v, with the error %q", f.Now()-startedAt, fmt.Sprint(err))
+			key, startedAt := f.generateName(coldPrefix), f.Now()
+			shard := f.getShardID(key)
+			longestOutage = max(longestOutage, handoffs.measureWait(shard, succeededAt[shard]))
+			if f.putDiskObject(mainBucket, key) == nil {
+				longestOutage, succeededAt[shard] = max(longestOutage, handoffs.measureWait(shard, succeededAt[shard])), f.Now()
 			}
+			longestWait = max(longestWait, handoffs.measureWait(shard, startedAt))
 		})
 		for range 8 {
 			killed := chooseOne(f.GetRandom(), f.listNodes(roleMetadata)...)
-			killed.process.Crash()
+			handoffs.killNode(killed)
 			f.Sleep(time.Second)
 			f.startNode(killed)
 			f.Sleep(time.Second)
 		}
 		stop()
-		t.Cleanup(func() { knownissue.Report(t, 1109, violation) })
+		require.True(t, f.WaitUntil(recoveryTimeout, func() bool { return f.runningCount == 0 }))
+		for shard := range clustermap.ShardID(shardCount) {
+			require.Greater(t, succeededAt[shard], handoffs.startedAt[shard], "shard=%d has served no write since its last handoff", shard)
+		}
+		t.Logf("longest_wait=%v longest_outage=%v", longestWait, longestOutage)
+		require.LessOrEqual(t, max(longestWait, longestOutage), maxOutage)
 	})
 }

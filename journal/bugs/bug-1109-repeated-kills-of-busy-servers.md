@@ -1,19 +1,36 @@
-# Bug 1109: a write waits over 10 s while busy metadata servers are killed repeatedly (open)
+# Bug 1109: the backlog of a handoff waits beside a gate that has room
 
-**Found by** a [history check](../history-check-backup-upgrade-and-bazel.md) on saturated cores, where one write waited 11.5 s, with 503 for overload.
+**Found by** a [history check](../history-check-backup-upgrade-and-bazel.md) on saturated cores, where one write waited 11.5 s, with 503 for overload. That run was not traced or repeated.
 
-**In the simulation,** a random one of three metadata servers is killed every 2 s, eight times, and starts a second later. These are single runs.
+**In the simulation,** a random one of three metadata servers is killed every 2 s, eight times, and starts a second later. Each message costs 2 ms of its CPU, and clients offer 500 writes/s. A trace of each permit and attempt showed two causes.
 
-| CPU for each message | Writes/s | Kills | Longest write |
-|---|---|---|---|
-| None | 500 | Yes | 0.27 s |
-| 2 ms | 500 | No | 0.57 s |
-| 2 ms | 100 | Yes | 11.3 s. Six writes were refused for overload |
-| 2 ms | 500 | Yes | Over 10 s, and then refused for overload |
+**Handoffs in sequence.** With that CPU, an election, a seal and the opening of the shards take up to 1.9 s each, so the next kill comes first. In ten seeds with one kill, the longest write took 2.7 to 4.4 s.
 
-With 500 writes/s and clients that repeat a failed attempt after 200 ms, writes kept failing for up to 14 s after the last restart.
+| Time | The longest write of seed 0, before the fix |
+|---|---|
+| 11.2 s | It arrives, while its shard is moving after earlier kills |
+| 13.8 s | It is sent again, to the owner that is killed at 14.05 s |
+| 16.05 s | The seal ends, and the next owner is killed |
+| 18.3 s | The second seal ends. The write queues at the third owner's gate, behind 380 others |
+| 19.6 s | The shard serves |
+| 23.2 s | The write times out in that queue. The gate has a limit of 25, and 15 requests in flight |
 
-**The cause was not traced.** A gateway's gate counts a request's wait only while other requests complete, and puts the newest first after a refusal. So an old request may stay queued through several takeovers.
-Slow takeovers would explain it too, since the simulated CPU serves all messages in order, where a real server prefers those of its lease and its log.
+**The backlog's pace,** which is the last row and the defect. Resumed requests may have in flight 8, plus the other work, plus a 32nd of their number. So without other work they need about 32 round trips, or many more, whatever the gate's limit.
+One handoff suffices: with round trips of 400 ms, a backlog of 1,000 took over 12 s.
 
-**Test.** `TestRepeatedKillsOfBusyMetadataServersKeepP5` reports whether it shows.
+**Fix.** Once the oldest has waited for 1.5 s of completions, resumed requests also take the room that new requests leave. These are single runs of the gate's model, which completes 4,000 requests/s.
+
+| Gates | Round trip | Backlog | Other load | Its last answer, before and after | p99 of the other load |
+|---|---|---|---|---|---|
+| 1 | 400 ms | 1,000 | 0.5% | Timeout; 3.9 s | 822 ms; 822 ms |
+| 1 | 100 ms | 12,000 | 0.5% | Timeout; 3.7 s | 647 ms; 647 ms |
+| 40 | 400 ms | 12,000 | 0.5% | 11.0 s; 4.8 s | 495 ms; 717 ms |
+| 40 | 5 ms | 12,000 | 0.5% | 3.0 s; 3.0 s | 162 ms; **659 ms** |
+
+The last row is the cost. In 24 cases with 50 or 80% of other load, the last answer changed by at most 0.2 s. The refusals of new requests changed in three: from 425 to 663, 292 to 254, and 742 to 721.
+
+**Tests.** `TestResumedBacklogWithLongRoundTripsUsesTheWindow` failed first. `TestRepeatedKillsOfBusyMetadataServersKeepP5` measured each write from its start, which no system can bound while its next owners are killed.
+With the same load, faults, seed and limit, it now measures from the latest kill that started or interrupted the shard's handoff, and also requires successful writes of each shard.
+Before the fix, three of ten seeds failed, with 10.5 to 11.3 s. After it none did, with at most 9.1 s, and no shard lacked a successful write for over 5.4 s.
+
+**What remains.** Measured from its start, a write still waits up to 12 s through such a series. The servers are also offered more than they can serve, so clients that repeat each refusal after 200 ms needed up to 36 s before the fix, while each shard served others.

@@ -319,6 +319,23 @@ func TestResumedBacklogIsPacedAndNeverRefused(t *testing.T) {
 	})
 }
 
+// Without other requests, pacing alone would spread this backlog over more than 12 s (bug 1109).
+func TestResumedBacklogWithLongRoundTripsUsesTheWindow(t *testing.T) {
+	runModel(t, 1, func(m *model) {
+		m.baseLatency = 400 * time.Millisecond
+		backlog := m.offerLoad(10, 25*time.Millisecond, func() error {
+			permit := flow.Permit{Destination: m.gates[0], Cost: 1}
+			defer permit.Release()
+			require.NoError(t, permit.Resume(m.runtime.Now()+holdTimeout))
+			m.execute(1)
+			return nil
+		})
+		m.Sleep(holdTimeout + time.Second)
+		t.Logf("request_count=%d longest=%v", len(backlog.latencies), slices.Max(backlog.latencies))
+		require.Less(t, slices.Max(backlog.latencies), 7*time.Second)
+	})
+}
+
 func TestResumedBacklogIsServedByTenant(t *testing.T) {
 	runModel(t, 1, func(m *model) {
 		resume := func(tenant flow.Tenant) {

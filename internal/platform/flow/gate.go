@@ -34,8 +34,8 @@ type Gate struct {
 	steps stepWindow
 	// resumed has the waiters whose permit was suspended, and tenants all others.
 	tenants, resumed share
-	// refusable holds the waiters that start a request, in order of arrival.
-	refusable list.List
+	// refusable holds the waiters that start a request, and resumedArrivals those of resumed, in order of arrival.
+	refusable, resumedArrivals list.List
 	// progressTime advances only while work completes. A stall is no overload, so it does not count toward MaxWait.
 	progressTime, lastCompletionAt time.Duration
 	trend                          trend
@@ -187,6 +187,8 @@ func (g *Gate) addWaiter(permit *Permit, kind entryKind) *waiter {
 	added := &waiter{permit: permit, done: g.runtime.NewSignal(), share: root.findLeaf(permit.Tenant), arrivedAt: g.progressTime}
 	if added.queue = &added.share.continuing; kind == entryStarting {
 		added.queue, added.arrival = &added.share.starting, g.refusable.PushBack(added)
+	} else if kind == entryResumed {
+		added.arrival = g.resumedArrivals.PushBack(added)
 	}
 	// A tenant without waiters has forgotten its latest turn. One with few transfers often has none, and would get more turns than the others.
 	if permit.IsTransferStep && !g.steps.isBelowShare(permit.Tenant) {
@@ -205,7 +207,9 @@ func (g *Gate) addWaiter(permit *Permit, kind entryKind) *waiter {
 
 func (g *Gate) finishWaiter(finished *waiter, err error) {
 	finished.queue.Remove(finished.element)
-	if finished.arrival != nil {
+	if finished.permit.isResumed {
+		g.resumedArrivals.Remove(finished.arrival)
+	} else if finished.arrival != nil {
 		g.refusable.Remove(finished.arrival)
 	}
 	finished.share.addWaitingCost(-finished.permit.Cost)
@@ -223,6 +227,9 @@ func (g *Gate) grantWaiters(now time.Duration) {
 			selected = g.resumed.selectWaiter()
 		case g.tenants.waitingCost > 0:
 			selected = g.tenants.selectWaiter()
+		// With long round trips, that limit would hold the backlog beyond P5 while the window has room (bug 1109).
+		case g.resumed.waitingCost > 0 && g.progressTime-g.resumedArrivals.Front().Value.(*waiter).arrivedAt >= maxBurstWait:
+			selected = g.resumed.selectWaiter()
 		default:
 			return
 		}

@@ -19,7 +19,7 @@ type waiter struct {
 	// element is the waiter's position in queue.
 	queue   *list.List
 	element *list.Element
-	// arrival is its position in Gate.refusable, if it may be refused, and arrivedAt is Gate.progressTime at its arrival.
+	// arrival is its position in Gate.refusable or Gate.resumedArrivals, if any, and arrivedAt is Gate.progressTime at its arrival.
 	arrival   *list.Element
 	arrivedAt time.Duration
 }
