@@ -25,6 +25,15 @@ Each cell below has the refused writes of 2,390, and the relocations, in one sim
 | 4 | 88% | 400 s | 87; 11,359 | **334**; 6,673 | 955; 3,551 |
 | 4 | 93% | 400 s | 603; 14,562 | **1,109**; 7,454 | 1,479; 3,879 |
 
-**Cost.** The two marked cases are worse. There the rounds, and not the copying, limit collection, so a larger backlog helped. The limit was not run on a large real store.
+**Cost.** The two marked cases are worse, and the ninth row slightly. In the marked ones, every round of 5 s began with an empty backlog and stopped at the limit, so collection moved 1.1 MB a round where it had moved 2.2 to 2.6 MB.
+Rounds of 2.5 s undo that. These are later single runs on four servers, with the refused writes at 88% and 93% live:
+
+| Limit of collection | Before | A 32nd | A 32nd, with rounds of 2.5 s |
+|---|---|---|---|
+| The rounds: the marked cases | 88; 571 | 284; 949 | 78; 321 |
+| The copying, as in a large store: 30 kB/s for each owner, a turnover of 800 s, and a 20th as the other limit of the backlog | 1,564; 2,073 | 1,298; 1,837 | |
+
+So the limit costs only where the owners can copy a 32nd of the data within a round. At the default rate, that is under 10 GiB for each owner, and it takes a turnover of minutes.
+In a large store it replaces a 20th. If the scans of the index limit collection there, it can thus slow it by up to three eighths. That figure is computed, and no large real store was run. The limit stays.
 
 **What failed.** Lifting the limit while the store is full left 653 refusals in the fifth row. Lifting it for volumes with at least 60 or 75% of the best one's garbage hardly helped the marked cases, and brought a few refusals back elsewhere.
