@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/knownissue"
 )
 
 // handoffTracker finds the latest kill that started or interrupted the handoff of each shard. P5's limit applies from then.
@@ -44,7 +46,7 @@ func TestRepeatedKillsOfBusyMetadataServersKeepP5(t *testing.T) {
 		f.limitCPU(roleMetadata)
 		handoffs := handoffTracker{f, map[clustermap.IncarnationID]time.Duration{}, map[clustermap.ShardID]time.Duration{}}
 		succeededAt := slices.Repeat([]time.Duration{f.Now()}, shardCount)
-		var longestWait, longestOutage time.Duration
+		var longestWait, longestOutage, longestWrite time.Duration
 		stop := f.startLoad(2*time.Millisecond, func(*client) {
 			key, startedAt := f.generateName(coldPrefix), f.Now()
 			shard := f.getShardID(key)
@@ -52,7 +54,7 @@ func TestRepeatedKillsOfBusyMetadataServersKeepP5(t *testing.T) {
 			if f.putDiskObject(mainBucket, key) == nil {
 				longestOutage, succeededAt[shard] = max(longestOutage, handoffs.measureWait(shard, succeededAt[shard])), f.Now()
 			}
-			longestWait = max(longestWait, handoffs.measureWait(shard, startedAt))
+			longestWait, longestWrite = max(longestWait, handoffs.measureWait(shard, startedAt)), max(longestWrite, f.Now()-startedAt)
 		})
 		for range 8 {
 			killed := chooseOne(f.GetRandom(), f.listNodes(roleMetadata)...)
@@ -68,5 +70,10 @@ func TestRepeatedKillsOfBusyMetadataServersKeepP5(t *testing.T) {
 		}
 		t.Logf("longest_wait=%v longest_outage=%v", longestWait, longestOutage)
 		require.LessOrEqual(t, max(longestWait, longestOutage), maxOutage)
+		var violation error
+		if longestWrite > maxOutage {
+			violation = fmt.Errorf("a write waited %v through several handoffs", longestWrite)
+		}
+		t.Cleanup(func() { knownissue.Report(t, 1109, violation) })
 	})
 }

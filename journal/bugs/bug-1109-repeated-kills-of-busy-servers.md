@@ -1,4 +1,4 @@
-# Bug 1109: the backlog of a handoff waits beside a gate that has room
+# Bug 1109: a write waits over 10 s while busy metadata servers are killed repeatedly (open)
 
 **Found by** a [history check](../history-check-backup-upgrade-and-bazel.md) on saturated cores, where one write waited 11.5 s, with 503 for overload. That run was not traced or repeated.
 
@@ -33,4 +33,4 @@ The last row is the cost. In 24 cases with 50 or 80% of other load, the last ans
 With the same load, faults, seed and limit, it now measures from the latest kill that started or interrupted the shard's handoff, and also requires successful writes of each shard.
 Before the fix, three of ten seeds failed, with 10.5 to 11.3 s. After it none did, with at most 9.1 s, and no shard lacked a successful write for over 5.4 s.
 
-**What remains.** Measured from its start, a write still waits up to 12 s through such a series. The servers are also offered more than they can serve, so clients that repeat each refusal after 200 ms needed up to 36 s before the fix, while each shard served others.
+**What remains.** Measured from its start, a write still waits up to 12 s through such a series. The limit for each handoff is less strict than that, so the test still reports the whole wait, and the bug stays open. The servers are also offered more than they can serve, so clients that repeat each refusal after 200 ms needed up to 36 s before the fix, while each shard served others.
