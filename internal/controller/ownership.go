@@ -40,6 +40,8 @@ type ownershipManager struct {
 	sealCount    *atomic.Uint64
 	self         clustermap.IncarnationID
 	startedAt    time.Duration
+	// growthLimit is nil until the weightManager's first poll.
+	growthLimit atomic.Pointer[clustermap.GrowthLimit]
 
 	// Only the commit goroutine uses these fields.
 	assignAt     time.Duration // No shard is assigned before this time.
@@ -203,6 +205,9 @@ func checkSealedLog(current *clustermap.Map, incarnation clustermap.IncarnationI
 func (o *ownershipManager) takeSnapshot(current *clustermap.Map) *liveness.Snapshot {
 	snapshot := o.detector.takeSnapshot()
 	snapshot.Self, snapshot.AssignAt, snapshot.DeficitPublishedAt = o.self, o.assignAt, o.deficitPublishedAt
+	if limit := o.growthLimit.Load(); limit != nil {
+		snapshot.GrowthLimit = *limit
+	}
 	for _, member := range current.Members {
 		if o.sealing[member.Incarnation] {
 			snapshot.SetState(member.Incarnation, liveness.StateSealing)
@@ -227,6 +232,7 @@ func (o *ownershipManager) reconcileOwnership(draft *clustermap.Draft) (resignat
 		o.deficitPublishedAt = now
 	}
 	snapshot := o.takeSnapshot(&draft.Map)
+	draft.GrowthLimit = snapshot.GrowthLimit
 	o.updateSlowMembers(draft, snapshot, now)
 	for _, transition := range liveness.Plan(&draft.Map, snapshot, now) {
 		transition.Apply(draft, o.options.MaxConcurrentMoves)

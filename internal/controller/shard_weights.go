@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -20,6 +21,10 @@ const (
 	// maxHotToMovableRatio excludes a shard whose owner's other shards carry too little load for their move to help.
 	maxHotToMovableRatio = 10
 	loadPollConcurrency  = 32
+	// Between two polls, a member gains the shards of at most growthRequestRate requests per second, or 1/growthStepCount of its share if that is more.
+	// A member that gets its whole share at once must accept every gateway's connections and load every filter under its full load (bug 1061).
+	growthRequestRate = 1000
+	growthStepCount   = 10
 )
 
 // shardHistory holds what a weightManager knows of one shard.
@@ -35,18 +40,21 @@ type shardHistory struct {
 }
 
 // weightManager polls the owners for the request rate of each shard, and sets Shard.ExtraWeight for the hot ones.
-// Placement then balances weights. One goroutine owns all of its state.
+// Placement then balances weights. One goroutine owns its other state.
 type weightManager struct {
 	maps     mapPublisher
 	endpoint rpc.Endpoint
 	options  *Options
 	shards   []shardHistory
+	// growthLimit receives a new value after each poll.
+	growthLimit *atomic.Pointer[clustermap.GrowthLimit]
 }
 
 func (w *weightManager) startPolls(ctx context.Context) {
 	w.shards = make([]shardHistory, len(w.maps.getMap().Shards))
 	sched.RunPeriodically(ctx, w.endpoint.Runtime, w.options.LoadInterval, func() {
 		w.pollOwners(w.maps.getMap())
+		w.growthLimit.Store(w.planGrowth(w.maps.getMap()))
 		if changes := w.planWeights(w.maps.getMap()); len(changes) > 0 {
 			w.maps.submitUntilEnd(func(draft *clustermap.Draft) {
 				for _, change := range changes {
@@ -80,6 +88,16 @@ func (h *shardHistory) recordLoad(load controllerrpc.ShardLoad, now time.Duratio
 		h.rate = float64(load.RequestCount-h.latest.RequestCount) / (now - h.latestAt).Seconds()
 	}
 	h.latest, h.latestAt = load, now
+}
+
+// planGrowth returns the limit for the time until the next poll. Under a light load it exceeds any member's share.
+func (w *weightManager) planGrowth(current *clustermap.Map) *clustermap.GrowthLimit {
+	weights, totalRate := map[clustermap.IncarnationID]int{}, 0.0
+	for id, shard := range current.Shards {
+		weights[shard.Owner], totalRate = weights[shard.Owner]+shard.GetWeight(), totalRate+w.shards[id].rate
+	}
+	share, stepByRate := float64(len(w.shards))/float64(len(weights)), float64(len(w.shards))*growthRequestRate/max(totalRate, 1)
+	return &clustermap.GrowthLimit{BaseWeights: weights, Step: int(max(1, share/growthStepCount, stepByRate))}
 }
 
 // planWeights counts the current rates as one sample, and returns the changes of weight that are due.

@@ -129,7 +129,7 @@ func (t *term) runUntilEnd(parent context.Context) error {
 func (t *term) startPeriodicWork(ctx context.Context) {
 	sched.RunPeriodically(ctx, t.runtime, t.options.MaintenanceInterval, t.deleteGarbage)
 	t.startLogCollection(ctx)
-	(&weightManager{maps: t, endpoint: t.dependencies.Endpoint, options: t.options}).startPolls(ctx)
+	(&weightManager{maps: t, endpoint: t.dependencies.Endpoint, options: t.options, growthLimit: &t.ownership.growthLimit}).startPolls(ctx)
 }
 
 func (t *term) hasEnded() bool { return t.queue.HasEnded() }

@@ -32,7 +32,32 @@ func (d *Draft) measureLoads(members []IncarnationID) memberLoads {
 	for index, member := range members {
 		loads.weights[index] = weights[member]
 	}
+	d.GrowthLimit.addHandicaps(loads)
 	return loads
+}
+
+// GrowthLimit lets a member with few shards approach its share in steps. The zero value sets no limit.
+type GrowthLimit struct {
+	// BaseWeights has the total weight of each member's shards at the start of the step.
+	BaseWeights map[IncarnationID]int
+	// Step is about the weight that a member may gain on the median one.
+	Step int
+}
+
+// addHandicaps counts the part of each member's deficit that must wait for a later step as load. So such a member
+// still takes its equal part of the shards that lose their owner, and never prevents their assignment.
+func (g GrowthLimit) addHandicaps(loads memberLoads) {
+	if g.Step == 0 {
+		return
+	}
+	bases := make([]int, len(loads.members))
+	for index, member := range loads.members {
+		bases[index] = g.BaseWeights[member]
+	}
+	median := slices.Sorted(slices.Values(bases))[len(bases)/2]
+	for index, base := range bases {
+		loads.weights[index] += max(0, median-base-g.Step-1) // A difference of 1 causes no move.
+	}
 }
 
 func (l memberLoads) addToLeastLoaded(weight int) IncarnationID {

@@ -11,7 +11,9 @@ import (
 // does not hold changes nothing, so a stale or repeated report is harmless.
 type Draft struct {
 	Map
-	base *Map
+	// GrowthLimit applies to AssignShards and RequestReleases, and is no part of the map.
+	GrowthLimit GrowthLimit
+	base        *Map
 }
 
 // NewDraft starts the successor of base.

@@ -76,6 +76,7 @@ func (p *planner) planShards() {
 func PredictSuccessors(current *clustermap.Map, snapshot *Snapshot, suspect clustermap.IncarnationID) map[clustermap.IncarnationID][]clustermap.ShardID {
 	successors := map[clustermap.IncarnationID][]clustermap.ShardID{}
 	p := &planner{Snapshot: snapshot, draft: clustermap.NewDraft(current)}
+	p.draft.GrowthLimit = snapshot.GrowthLimit
 	p.draft.SealMember(suspect, 0, nil)
 	p.draft.AssignShards(p.selectSuccessors(p.listTargets()))
 	for id, shard := range p.draft.Shards {

@@ -88,6 +88,8 @@ type Snapshot struct {
 	DeficitPublishedAt time.Duration
 	// AssignAt is the time before which no shard is assigned.
 	AssignAt time.Duration
+	// GrowthLimit is that of the draft to which the transitions apply.
+	GrowthLimit clustermap.GrowthLimit
 }
 
 // GetState returns the state of member.
