@@ -2,12 +2,35 @@
 
 These were in the manual until the fifth release. [scale.md](scale.md) names the commit of each run, and has what it taught. The last two sections ran on one machine.
 
-**Every figure is from one run.** A cluster of 386 cores sustained 205,000 writes/s on a full cache through
+**Every figure is from one run.** The first section is the latest. Before it, a cluster of 386 cores sustained 205,000 writes/s on a full cache through
 five faults and twice that load, with no failed request. Its p99 was about 200 ms. A cluster of 1,000 machines was not stable.
 
 The machines are virtual and share hosts, and their speeds differ by up to a factor of two. Their traffic passes through tunnels that run on the
 same cores, and that use more CPU than Tenure does. CPU figures count Tenure's processes only. TLS between nodes is on, objects average 8 KiB, and latencies count from
-the scheduled time. [Benchmarking](../docs/benchmarking.md#several-machines) shows how to repeat a run. The runs set `retry_window = "1m"` and `request_age_limit = "2m"`.
+the scheduled time. [Benchmarking](../docs/benchmarking.md#several-machines) shows how to repeat a run. The earlier runs set `retry_window = "1m"` and `request_age_limit = "2m"`.
+
+## 200 million objects on 260 servers
+
+**This is one run,** at `db6b71ef`, with TLS between nodes and the default `retry_window`. The 260 servers had 429 cores: 40 gateways of four, 24 hosts of four for a metadata and a backend server, and 171 storage hosts of one.
+The machines were virtual. Their speeds varied by a factor of two, and their traffic passed through tunnels that took more of their cores than Tenure did.
+
+The load was `tenure bench -w steady`: 205,000 writes/s of 8 KiB and 60,000 reads/s, in a cache that filled to 200 million objects and then evicted.
+
+| Period | p50 / p99 | Longest request, at the median; at the worst of 20 load machines |
+|---|---|---|
+| The fill | 39 / 274 ms | 3.0; 11.5 s |
+| The full cache | 46 / 218 ms | 1.0; 1.0 s |
+| The controller's packets are delayed by 40 ms | 62 / 293 ms | 0.9; 1.0 s |
+| An owner is killed, twice | Up to 75 / 831 ms | 1.3; 4.3 s |
+| An owner is paused, twice, and the controller's host once | Up to 49 / 578 ms | 1.4; 2.7 s |
+| A host with three roles is destroyed, and later a storage host | Up to 50 / 354 ms | 1.3; 2.9 s |
+| Twice the load for 30 s, in which an owner is killed: 394,000 writes/s | 231 / 770 ms | 3.3; 3.7 s |
+
+No request failed, no answer was wrong, and `tenure verify` found P1 to P5 kept, with a longest outage of 2.7 s. Below twice the load, 0.004% of the requests got `503 SlowDown`, and the load machines, which their hosts starved at times, did not send 0.08%.
+
+The goal of a p99 of 100 ms is missed: a write makes five round trips, and a bare one had a p99 of 46 to 50 ms. A closed loop reached 410,000 creates/s, about half of what the gateways' links allow. For more, add gateways.
+Gateways, metadata with backend servers, and storage servers kept 34, 21 and 21 cores busy. A gateway had 1.2 GiB, and so had an owner with 12 million entries. There were 7,100 volumes.
+[where-the-time-goes.md](where-the-time-goes.md) has the analysis. This section was in the manual of `dfb4f638`.
 
 ## A full cache
 

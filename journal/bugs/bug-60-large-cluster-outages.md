@@ -1,4 +1,6 @@
-# Bug 60: the loss of the controller and several owners takes over 10 s in a large cluster on starved cores (open)
+# Bug 60: new connections keep a large cluster overloaded for over 10 s (open)
+
+The last section states what is left. The rest is about its first form: the loss of the controller and several owners on starved cores.
 
 **Found by** runs on 779 machines (`scale.md`, `large-clusters.md`), and repeated on one machine by an independent model, testing the core.
 
@@ -118,3 +120,12 @@ The time grows with the number of maps, 9 to 174. The slow starts that were insp
 A link that is cut by a firewall's resets cost 0.4 to 0.8 s, as against 0.3 to 0.7 s before. After a slow round, a gateway takes no sample of slow owners for up to 1 s.
 
 **The controller has since been split** ([planner.md](../planner.md)). In the simulator, the loss of the controller and ten owners among 1,000 processes costs 1.9 s. The simulator charges nothing for CPU, so the bug stays open until that size has run on separate machines.
+
+## Restated after a run of 840 servers
+
+[That run](../thousand-machines.md#840-servers-on-500-machines) had no election without a fault at up to 1,142,000 writes/s, and the loss of the controller and seven owners cost 4.4 s. So the control plane's part is fixed at that size.
+
+What is left is one mechanism, on separate machines as on starved cores: **a late answer opens connections.** After 100 ms its caller probes on a second connection, and after 500 ms it asks three relays, each of which may need two more.
+Each costs the slow server a TLS handshake on its event loop. The run's entry has [the measurements and the options](../thousand-machines.md#the-storm-of-connections).
+
+`TestSlowStorageServersAttractNoNewConnections` shows it in the simulator: 20 storage servers with 255 connections get 564 more in 2 s of slowness. `TestLossOfTheControllerAndItsStandbysOnOneCore` still reports the form on one core.
