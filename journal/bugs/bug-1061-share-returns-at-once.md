@@ -18,6 +18,6 @@ A step is 1,000 requests/s, or a tenth of a share if that is more. So under a li
 
 **Result.** The same cluster then ran 140 s at 1,020,000 to 1,140,000 writes/s, in which eight owners were restarted and ten slow ones returned. No request got a 503, and outside the kill the longest took 3.9 s. That is one run.
 
-**Cost.** Under a high load, a restarted owner needs up to 20 s for its share. A new controller has no rates, and so no limit, for its first two polls.
+**Cost.** Under a high load, a restarted owner needs up to 20 s for its share. A new controller has no rates, and so no limit, for its first two polls. A hot shard that outweighs a step is not moved merely for balance.
 
 **Tests.** `TestBusyClusterReturnsAShareInSteps` fails without the limit: the share returned in 40 ms. `TestNewMembersReachTheirShareInLimitedSteps` checks that the steps end in balance.
