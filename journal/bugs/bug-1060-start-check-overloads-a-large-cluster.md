@@ -10,7 +10,7 @@ also those to the five witnesses, so the check was repeated. Each late call adde
 
 **Fix.** At most 16 of those calls are in flight. The same servers are asked. In the next run, the 400 gateways were ready within 15 s.
 
-**Cost.** Each 16 silent storage servers now delay a start by 500 ms.
+**Cost.** Each 16 silent storage servers now delay a start by 500 ms. In the simulator, with 66 of 200 paused, a start took 2.5 s against 0.5 s, in one run each.
 
 **Left.** The check still opens a connection to each storage server, which stays for a minute: 235,000 at a cold start of that size. Asking fewer would change R32.
 
