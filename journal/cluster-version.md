@@ -58,12 +58,13 @@ That replaces the run between two builds of one tree, which share every reader, 
 
 Thirteen processes go forward, back and forward again, with six crashes, and finalize. New in the test are a backup every 5 s, and a job's writes to a bucket with three copies.
 A restore point holds the index values unchanged, so the test counts both forms there. Before the finalization it finds no compact one, and the old binary verifies the archive and restores from it.
-Afterwards it finds both forms, the new binary restores from the same archive, and the old one refuses it. Both runs were on a machine with a load above 150.
+Afterwards it finds both forms, the new binary restores from the same archive, and the old one refuses it. The first two runs were on a machine with a load above 150.
 
 | To | SDK requests, none failed | Checked attempts, with P1 to P5 kept | Longest outage, crashes included | Compact objects and outcomes: before; after |
 |---|---|---|---|---|
 | `26fc8997` | 31,812 | 39,734 | 1,162 ms | 0; 772 of 3,033 and 6,459 of 35,303 |
 | `a182162a` | 23,920 | 24,489 | 984 ms | 0; 774 of 1,884 and 4,140 of 23,963 |
+| `acfb97cf` | 22,364 | 20,037 | 1,004 ms | 0; 737 of 1,632 and 3,235 of 20,782 |
 
 ## The median around the finalization
 

@@ -21,7 +21,7 @@ for architecture in ${*:-amd64 arm64}; do
   for role in gateway metadata storage backend; do
     cp deploy/tenure-ROLE@.service "$root/systemd/tenure-$role@.service"
   done
-  cp -r README.md CHANGELOG.md CONTRIBUTING.md docs deploy/monitoring "$root"
+  cp -r README.md CHANGELOG.md CONTRIBUTING.md docs journal deploy/monitoring "$root"
   cp scripts/*.py "$root/scripts"
   tar -C "$staging_directory" --owner=0 --group=0 --sort=name -czf "$output_directory/$name.tar.gz" "$name"
   echo "$output_directory/$name.tar.gz"
