@@ -46,3 +46,12 @@ The third case has five times as many requests as attempts. Their source was not
 A write needs several round trips, so even waits far below the flow control's target exceed 300 ms. No rule of admission removes them: only a priority for light senders in the queues of every role would, which was not built.
 
 **On real processes,** the backend servers were limited to 2% of a core, and a client abandoned each attempt after 3 s. When an owner returned, a listing waited 8 to 12 s, and over 10 s in four of five runs. `dfb4f638` shows it too.
+
+**Seed 10000671** fails at `acfb97cf` with 11.7 s. It has one shard, a timeout of 300 ms and one overload of the metadata servers; the outage ends 0.1 s after that fault. The probes, which wait 3 s, stayed within P5.
+With 20 timeouts from 270 to 327 ms, 13 runs broke P5. With timeouts that are 700 ms longer none did, and the longest outage was 4.9 s.
+It is no regression. At `dfb4f638` the seed draws no such fault, so both commits ran its scenario with `FaultNames` set to `overload`, `FocusRole` to `metadata`, and 60 timeouts from 270 to 329 ms:
+
+| Commit | Runs that broke P5 | Longest |
+|---|---|---|
+| `dfb4f638` | 45 of 60 | 12.1 s |
+| `acfb97cf` | 40 of 60 | 12.2 s |
