@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
+	"tenure/internal/storage/extent"
 )
 
 const (
@@ -185,15 +187,20 @@ func (c *client) checkKey(key string) error {
 	} else if err != nil {
 		return err
 	}
+	return c.verifyCopies(getName(key))
+}
+
+// verifyCopies reads each copy of name. Only an irreplaceable copy on lostHost may fail.
+func (c *cluster) verifyCopies(name object.Name) error {
 	return c.callAnyGateway(func(gateway *role.Gateway) error {
-		version, err := gateway.Store.HeadObject(getName(key))
+		version, err := gateway.Store.HeadObject(name)
 		if err != nil {
 			return err
 		}
 		for _, piece := range version.Pieces {
 			copies, err := gateway.Data.VerifyPiece(piece)
 			for _, status := range copies {
-				if status.Err != nil {
+				if status.Err != nil && !c.isIrreplaceable(status.Server, copies) {
 					err = errors.Join(err, fmt.Errorf("on %s: %w", status.Server, status.Err))
 				}
 			}
@@ -203,4 +210,19 @@ func (c *client) checkKey(key string) error {
 		}
 		return nil
 	})
+}
+
+// isIrreplaceable reports whether serverName has failed with lostHost, and repair has no target for its replica:
+// at least two storage hosts survive, and each has an intact one of copies. The map lists such a replica until another host joins.
+func (c *cluster) isIrreplaceable(serverName string, copies []extent.CopyStatus) bool {
+	server := c.maps.latest.FindStorageServer(serverName)
+	if c.lostHost == "" || server == nil || server.Host != c.lostHost || !server.Failed {
+		return false
+	}
+	hasIntactCopy := map[string]bool{}
+	for _, n := range c.listNodes(roleStorage) {
+		hasIntactCopy[n.getHost()] = hasIntactCopy[n.getHost()] ||
+			slices.ContainsFunc(copies, func(status extent.CopyStatus) bool { return status.Server == n.name && status.Err == nil })
+	}
+	return len(hasIntactCopy) >= clustermap.MinReplicaCount && !slices.Contains(slices.Collect(maps.Values(hasIntactCopy)), false)
 }
