@@ -149,3 +149,4 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [An independent check of batched requests, the planner, three copies and jobs](history-check-batches-and-planner.md)
 - [An independent check of the online backup, rolling upgrades, joining nodes and Bazel's cache](history-check-backup-upgrade-and-bazel.md)
 - [An independent check of client histories at format 9](history-check-format-9.md)
+- [The final check of the seventh release](final-check.md)
