@@ -139,6 +139,8 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [The figures of `a7bf9d5` on one machine](figures-of-a7bf9d5.md)
 - [The figures of the third and fourth releases on one machine](figures-of-220fb29e.md)
 - [Figures of `a4729481` on one machine](figures-of-a4729481.md)
+- [Figures of the sixth release on one machine](figures-of-dfb4f638.md)
+- [The seventh release beside three earlier builds and the floor](seventh-release-comparisons.md)
 - [The figures of runs on separate machines](figures-on-separate-machines.md)
 - [Tiers of tests, and lanes in CI](test-tiers.md)
 - [A schema for each type, in place of one digest](schemas.md)

@@ -23,7 +23,7 @@ The remaining 200 ms are the interval at which a burst of maps is pushed, while 
 
 ## Real processes
 
-[Performance](../docs/performance.md#a-rolling-upgrade) has three runs of 40 gateways, 24 metadata and 24 storage servers on a machine that ran nothing else. The longest requests were 692, 848 and 578 ms.
+[The figures of `dfb4f638`](figures-of-dfb4f638.md#a-rolling-upgrade) have three runs of 40 gateways, 24 metadata and 24 storage servers on a machine that ran nothing else. The longest requests were 692, 848 and 578 ms.
 The build from before these changes was not measured there. In the second run the virtual CPUs waited 314 s for the host's, against 88 and 44 s.
 
 **One effect was unexplained,** and [came from the script](cluster-version.md#the-median-around-the-finalization). The median was 15 to 21 ms through the servers' restarts, 51 to 82 ms during the gateways', and 44, 391 and 74 ms in the last few seconds, around the finalization.

@@ -121,7 +121,7 @@ The trace found three costs.
 
 ## After
 
-[The manual](../docs/performance.md) has the runs of 30 s with 8 KiB. **They show no gain:** at 16,000/s the p99 was 23, 506, 55 and 153 ms, against 25, 51 and 26 before. The three bad runs had 2 to 21 seconds of the disk's slow state.
+[Another entry](figures-of-dfb4f638.md) has the runs of 30 s with 8 KiB. **They show no gain:** at 16,000/s the p99 was 23, 506, 55 and 153 ms, against 25, 51 and 26 before. The three bad runs had 2 to 21 seconds of the disk's slow state.
 Each of them followed other writes to its disk, and I did not swap the order, so it is open whether the new build provokes that state. Its first runs after a fill also wrote 23 to 24 KiB for each operation instead of 21, and its owners took 43 to 46 µs instead of 32.
 Later runs wrote 20 to 21. Merges that the varied ratio leaves due after a fill are the likely cause, and that was not traced.
 
