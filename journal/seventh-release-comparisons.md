@@ -56,6 +56,11 @@ These ran on A, each with 10 million objects, at 12,000 writes/s for 30 s, with 
 
 A lookup at 60,000/s took 61 to 63 µs, so four cores cannot serve much over 65,000/s. `cache` has a higher p99 than `7f9a478` in ten of twelve pairs. The cause was not traced.
 
+## A full cache
+
+`PREFILL=0 CACHE_SIZE=3GiB DURATION=600 scripts/bench-cores DIRECTORY steady:9800` ran once, on a fourth machine. It held 9,796 writes/s among 12,587 operations/s, with a p99 of 42 ms, and the longest request took 164 ms.
+The disk wrote 214 MiB/s and had 62 slow seconds, and the host withheld 2% of the servers' time. The tail was not attributed to either. The largest gateway had 782 MiB resident.
+
 ## The upgrade
 
 The restarts of gateways had a p99 of 465 to 504 ms, against [215 to 305](figures-of-dfb4f638.md#a-rolling-upgrade) in the previous release's runs, although each gateway now kept its one event loop. The cause was not traced.
