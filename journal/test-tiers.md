@@ -78,3 +78,4 @@ From those parts, CI should have taken about 1,650 s. The tests of real clusters
 
 **In its one full run, on 28 cores, the fault suite passed but took 1,534 s instead of about 950.** It had 18 cores, and the other 14 were busy for most of that time, so the cause is not isolated.
 That cancels the gain, and leaves its limits less slack. So the suite runs alone again, and everything that only computes runs at the end.
+With that order, CI took 2,336 s on 32 cores at `7eb7be39`: 980 s for the fault suite, 560 for the other real clusters, and 700 for the last lanes. So it is no faster than before, and above the aim of 35 minutes.
