@@ -26,8 +26,8 @@ HTTP_CLIENT_TOOLS ?= $(CURDIR)/.tools/clients-http
 BUILD_TOOLS ?= $(CURDIR)/.tools/clients-build
 HELM_TOOLS ?= $(CURDIR)/.tools/helm
 ARCHIVE_TOOLS ?= $(CURDIR)/.tools/clients-archive
-# The commit of the release whose cluster version is clusterversion.Oldest. test/upgrade rolls from it.
-PREVIOUS_RELEASE := dfb4f638
+# The commit of the release whose cluster version is clusterversion.Previous. test/upgrade rolls from it.
+PREVIOUS_RELEASE := c647f681
 PREVIOUS_BINARY := $(CURDIR)/.tools/tenure-$(PREVIOUS_RELEASE)
 CLIENT_TOOL_MARKERS = $(addsuffix /installed,$(CLIENT_TOOLS) $(HTTP_CLIENT_TOOLS) $(BUILD_TOOLS) $(BUILD_TOOLS)/bazel9 $(BUILD_TOOLS)/turbo $(ARCHIVE_TOOLS))
 BUILD_TOOL_PATH = $(BUILD_TOOLS)/npm/bin:$(BUILD_TOOLS)/bazel/bin:$(BUILD_TOOLS)/nix/bin:$(BUILD_TOOLS)/turbo/bin

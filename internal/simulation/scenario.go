@@ -48,6 +48,8 @@ type Scenario struct {
 	HasBackup bool
 	// UpgradesCluster starts every node with the previous release, and ends with an upgrade that is finalized. See listUpgradeFaultKinds.
 	UpgradesCluster bool
+	// UpgradesFromOldest makes that release one that supports only clusterversion.Oldest.
+	UpgradesFromOldest bool
 	// MaxThinkTime bounds the delay between a client's requests.
 	MaxThinkTime time.Duration
 	// LargeBodyProbability is the share of the bodies that are streamed in several chunks.

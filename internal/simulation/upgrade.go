@@ -16,8 +16,7 @@ import (
 
 // Both releases are this tree, so the previous one runs its code for the older formats.
 const (
-	previousVersion = clusterversion.Oldest
-	nextVersion     = previousVersion + 1
+	nextVersion = clusterversion.Latest
 	// migratedFileCount is the number of steps of the simulated migration.
 	migratedFileCount = 3
 	// maxSyncDelay bounds each write of a data directory, and is long enough for other faults to interrupt it.
@@ -42,6 +41,14 @@ type dataDirectory struct {
 	convertedFileCount int
 	// user is the Tracker of the latest process that ran on the disk.
 	user *clusterversion.Tracker
+}
+
+// getPreviousVersion returns the version at which a Scenario with UpgradesCluster starts.
+func (s *Scenario) getPreviousVersion() clusterversion.Version {
+	if s.UpgradesFromOldest {
+		return clusterversion.Oldest
+	}
+	return clusterversion.Previous
 }
 
 // listUpgradeFaultKinds returns what an operator does during an upgrade, in any order. The finalization omits the command's poll of the nodes (R45).
@@ -80,6 +87,7 @@ func (c *cluster) installRelease(n *node) (openDirectory func() bool) {
 	if !c.scenario.UpgradesCluster {
 		return func() bool { return true }
 	}
+	previousVersion := c.scenario.getPreviousVersion()
 	process, supported := n.process, clusterversion.Range{Min: previousVersion, Max: previousVersion}
 	if n.hasNextRelease {
 		supported.Max = nextVersion
@@ -168,7 +176,7 @@ func (c *cluster) followMaps(n *node, watcher clustermap.Watcher) {
 
 // startValueChecks scans the shards of n's latest process for compact values. Both releases can decode those here, so no request would fail on one.
 func (c *cluster) startValueChecks(n *node) {
-	if !c.scenario.UpgradesCluster {
+	if !c.scenario.UpgradesCluster || c.scenario.getPreviousVersion() >= object.CompactVersion {
 		return
 	}
 	process, server := n.process, n.metadata.Server

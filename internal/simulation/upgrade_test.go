@@ -24,6 +24,7 @@ func TestUpgradeUnderFaults(t *testing.T) {
 		if scenario := NewScenario(seed); scenario.Mode == ModeOverlapping && scenario.FocusRole == "" {
 			scenario.UpgradesCluster, scenario.FaultSelectionProbability, scenario.faultKinds = true, 1, kinds
 			scenario.FaultDuration, scenario.MeanFaultInterval = 15*time.Second, 400*time.Millisecond
+			scenario.UpgradesFromOldest = len(scenarios)%4 < 2
 			if len(scenarios)%2 == 0 { // Only backend servers pass versions on. With the fault-injecting backend, the map must do that.
 				scenario.BackendModel, scenario.BackendCount = backend.ModelOrdered, max(3, scenario.HostCount)
 			}

@@ -121,10 +121,9 @@ func (s schemaSet) describeBytes(typeName string, version clusterversion.Version
 
 func TestSourceRunsBesideThePreviousRelease(t *testing.T) {
 	current := readSourceRelease(t)
-	require.LessOrEqual(t, clusterversion.Latest-clusterversion.Oldest, clusterversion.Version(1), "a release supports its own version and the previous one")
+	require.LessOrEqual(t, clusterversion.Oldest, clusterversion.Previous, "a release supports the version of the previous one")
 	for _, released := range readReleases(t, current) {
-		if released.ProtocolVersion >= clusterversion.First && released.ProtocolVersion+1 >= clusterversion.Latest {
-			require.LessOrEqual(t, clusterversion.Oldest, released.ProtocolVersion, "clusterversion.Oldest must stay the version of the previous release")
+		if released.ProtocolVersion >= clusterversion.Oldest {
 			assert.Empty(t, listRollingProblems(released, current), "see docs/formats.md")
 		}
 	}

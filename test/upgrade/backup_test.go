@@ -28,18 +28,22 @@ func (s *clientState) startBackup() *runningBackup {
 	return backup
 }
 
-// requirePreviousForms checks that nothing is compact, and that the previous release can use the archive.
+// requirePreviousForms checks that every value has the form of the previous release, and that the previous release can use the archive.
 func (b *runningBackup) requirePreviousForms() {
-	messagePack, compact := b.countValues()
-	require.Positive(b.t, min(messagePack.objectCount, messagePack.outcomeCount))
-	require.Zero(b.t, compact)
+	expected, unexpected := b.countValues()
+	if b.previous.maxVersion >= object.CompactVersion {
+		expected, unexpected = unexpected, expected
+	}
+	require.Positive(b.t, min(expected.objectCount, expected.outcomeCount))
+	require.Zero(b.t, unexpected)
 	b.requireRestore(b.previous)
 }
 
 // requireBothForms follows the finalization.
 func (b *runningBackup) requireBothForms() {
 	messagePack, compact := b.countValues()
-	require.Positive(b.t, min(messagePack.objectCount, messagePack.outcomeCount, compact.objectCount, compact.outcomeCount))
+	require.Positive(b.t, min(compact.objectCount, compact.outcomeCount))
+	require.Equal(b.t, b.previous.maxVersion < object.CompactVersion, min(messagePack.objectCount, messagePack.outcomeCount) > 0)
 	b.requireRestore(b.next)
 	b.requireRefusal(b.previous, archive.ErrLaterRelease.Error(), "backup", "verify", "--from", b.path)
 }

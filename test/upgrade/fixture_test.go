@@ -29,6 +29,8 @@ import (
 var previousBinary = flag.String("previous-binary", os.Getenv("TENURE_PREVIOUS_BINARY"),
 	"the absolute path of the previous release, from which to roll to this tree; the default is this tree, limited to the previous version")
 
+var previousVersion = flag.Uint("previous-version", uint(clusterversion.Previous), "the highest cluster version of the previous release")
+
 const (
 	rangeVariable = "TENURE_TEST_CLUSTER_VERSIONS"
 	waitTimeout   = "1m"
@@ -65,7 +67,7 @@ func buildVersionedRelease(t *testing.T) func(minVersion, maxVersion clustervers
 
 func startFixture(t *testing.T, options localcluster.Options) *fixture {
 	f, newRelease := &fixture{t: t}, buildVersionedRelease(t)
-	if f.previous = newRelease(clusterversion.Oldest, clusterversion.Oldest); *previousBinary != "" {
+	if f.previous = newRelease(clusterversion.Oldest, clusterversion.Version(*previousVersion)); *previousBinary != "" {
 		f.previous.command = []string{*previousBinary}
 	}
 	f.next = release{[]string{clustertest.BuildExecutable(t)}, clusterversion.Latest}

@@ -17,10 +17,12 @@ type Version uint16
 const (
 	// First is the first version that has a range. Lower numbers are the protocol versions of releases that accept only their own.
 	First Version = 11
-	// Oldest is the Latest of the previous release, and at least First. Code that only speaks or writes a lower version can be deleted.
-	Oldest Version = 11
+	// Oldest is the lowest version at which a stored directory opens. The previous release may still have it active.
+	Oldest Version = First
+	// Previous is the Latest of the previous release.
+	Previous Version = Latest - 1
 	// Latest is the version of a new cluster, and of one whose upgrade to this release is finalized.
-	Latest Version = 12
+	Latest Version = 13
 )
 
 // Range is the versions from Min to Max.
