@@ -44,7 +44,7 @@ func TestPruningKeepsAPinnedPointUntilThePinExpires(t *testing.T) {
 		require.NoError(t, err)
 		missing, _ = ListMissingFiles(target, pinned)
 		require.NotEmpty(t, missing)
-		remaining, _ := target.List(pinPrefix, "", 10)
+		remaining, _ := storetest.ListSortedFiles(target, pinPrefix)
 		require.Len(t, remaining, 1)
 	}
 }

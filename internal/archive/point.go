@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -96,7 +97,8 @@ func ListPoints(source store.Store) (ids []PointID, err error) {
 		}
 		return nil
 	})
-	return ids, err
+	slices.SortFunc(ids, func(left, right PointID) int { return cmp.Or(cmp.Compare(left.Round, right.Round), cmp.Compare(left.Time, right.Time)) })
+	return slices.Compact(ids), err
 }
 
 // ReadPoint returns a restore point, and the cluster version that its entries and its map may need.

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -10,8 +9,6 @@ import (
 )
 
 const deleteBatchSize = 1000
-
-var errEndOfList = errors.New("the remaining files are newer")
 
 // Prune deletes the restore points that a later one replaced before keepFrom, and the files that only those need (R49). It returns the count of those files.
 // It stops at the oldest point that is pinned at the wall time now (R60).
@@ -77,7 +74,7 @@ func deleteFiles(target store.Store, kind FileKind, endRound clustermap.Version,
 	err = store.VisitFiles(target, filePrefixes[kind], func(file store.File) error {
 		id, isValid := parseFileName(kind, file.Name)
 		if isValid && id.Round >= endRound {
-			return errEndOfList
+			return nil
 		}
 		if _, isNeeded := needed[id]; isValid && !isNeeded {
 			names = append(names, file.Name)
@@ -87,7 +84,7 @@ func deleteFiles(target store.Store, kind FileKind, endRound clustermap.Version,
 		}
 		return deleteNames()
 	})
-	if err == nil || errors.Is(err, errEndOfList) {
+	if err == nil {
 		err = deleteNames()
 	}
 	return deletedCount, err

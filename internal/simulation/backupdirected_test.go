@@ -12,6 +12,7 @@ import (
 
 	"tenure/internal/archive"
 	"tenure/internal/archive/archivetest"
+	"tenure/internal/archive/store/storetest"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/metadata/commitlog"
@@ -249,7 +250,7 @@ func TestDamagedRunIsReplacedByANewCopy(t *testing.T) {
 		for _, prefix := range []string{"runs/", "heads/"} {
 			f.putObjects(mainBucket, prefix, 40)
 			require.NoError(t, f.checkFinalPoint(f.settings))
-			files, err := f.archive.files.List(prefix, "", 1000)
+			files, err := storetest.ListSortedFiles(f.archive.files, prefix)
 			require.NoError(t, err)
 			for _, file := range files {
 				require.NoError(t, f.archive.files.Put(file.Name, make([]byte, file.SizeBytes)))
@@ -264,7 +265,7 @@ func TestLostPacksAreShippedAgain(t *testing.T) {
 		f.putObjects(mainBucket, "", 40)
 		require.NoError(t, f.checkFinalPoint(f.settings))
 		f.requireCall(func(gateway *role.Gateway) error { return gateway.ControllerClient.StopBackup() })
-		packs, err := f.archive.files.List("packs/", "", 10)
+		packs, err := storetest.ListSortedFiles(f.archive.files, "packs/")
 		require.NoError(t, err)
 		require.NoError(t, f.archive.files.Delete(packs[0].Name))
 		require.NoError(t, f.archive.files.Put(packs[1].Name, []byte("truncated")))

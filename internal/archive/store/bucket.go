@@ -79,11 +79,22 @@ func openBucket(location Location) (Store, error) {
 			options.MaxAttempts, options.MaxBackoff, options.RateLimiter = attemptCount, maxRetryDelay, ratelimit.None
 			options.Backoff = retry.NewExponentialJitterBackoff(maxRetryDelay)
 		}),
-		HTTPClient: awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
+		HTTPClient: limitedClient{awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
 			transport.TLSClientConfig, transport.ResponseHeaderTimeout = tlsConfig, responseTimeout
 			transport.MaxIdleConns, transport.MaxIdleConnsPerHost = idleConnections, idleConnections
-		}),
+		})},
 	})}, nil
+}
+
+// limitedClient fails the read of a response beyond maxReadBytes. The SDK holds a whole listing or error in memory.
+type limitedClient struct{ s3.HTTPClient }
+
+func (c limitedClient) Do(request *http.Request) (*http.Response, error) {
+	response, err := c.HTTPClient.Do(request)
+	if err == nil {
+		response.Body = http.MaxBytesReader(nil, response.Body, maxReadBytes)
+	}
+	return response, err
 }
 
 // callWithTimeout passes call the key of name, and adds the file's URL to its error.
@@ -137,7 +148,7 @@ func (b *bucket) Get(name string, offset, length int64) (data []byte, err error)
 			if err != nil {
 				return err
 			}
-			if data, err = readResponse(output, offset, length); err == nil || errors.Is(err, ErrTruncated) || attempt == attemptCount {
+			if data, err = readResponse(output, offset, length); err == nil || errors.Is(err, ErrTruncated) || errors.Is(err, errTooLarge) || attempt == attemptCount {
 				return err
 			}
 		}
@@ -147,9 +158,15 @@ func (b *bucket) Get(name string, offset, length int64) (data []byte, err error)
 
 func readResponse(output *s3.GetObjectOutput, offset, length int64) ([]byte, error) {
 	defer output.Body.Close()
+	declaredBytes := max(0, aws.ToInt64(output.ContentLength))
+	if declaredBytes > maxReadBytes {
+		return nil, fmt.Errorf("the response has Content-Length=%d: %w", declaredBytes, errTooLarge)
+	}
 	var body bytes.Buffer
-	body.Grow(int(aws.ToInt64(output.ContentLength)) + bytes.MinRead)
-	if _, err := io.Copy(&body, output.Body); err != nil {
+	body.Grow(int(declaredBytes) + bytes.MinRead)
+	if _, err := io.Copy(&body, output.Body); errors.As(err, new(*http.MaxBytesError)) {
+		return nil, errTooLarge
+	} else if err != nil {
 		return nil, err
 	}
 	var firstOffset int64
@@ -163,27 +180,30 @@ func readResponse(output *s3.GetObjectOutput, offset, length int64) ([]byte, err
 	return body.Bytes()[offset-firstOffset:][:length], nil
 }
 
-func (b *bucket) List(prefix, after string, limit int) (files []File, err error) {
+func (b *bucket) List(prefix, token string) (files []File, nextToken string, err error) {
 	err = b.callWithTimeout("list", prefix, func(ctx context.Context, key *string) error {
-		input := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: key, MaxKeys: aws.Int32(int32(min(limit, listPageSize)))}
-		if after != "" {
-			input.StartAfter = aws.String(b.prefix + after)
+		input := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: key, MaxKeys: aws.Int32(listPageSize)}
+		if token != "" {
+			input.ContinuationToken = &token
 		}
-		for pages := s3.NewListObjectsV2Paginator(b.client, input); pages.HasMorePages() && len(files) < limit; {
-			page, err := pages.NextPage(ctx)
-			if err != nil {
-				return err
+		page, err := b.client.ListObjectsV2(ctx, input)
+		if err != nil {
+			return err
+		}
+		if aws.ToBool(page.IsTruncated) {
+			if nextToken = aws.ToString(page.NextContinuationToken); nextToken == "" {
+				return errors.New("the service has truncated the listing without a continuation token")
 			}
-			for _, listed := range page.Contents {
-				// Consoles and some services list a directory as an empty object.
-				if name := strings.TrimPrefix(aws.ToString(listed.Key), b.prefix); CheckName(name) == nil && len(files) < limit {
-					files = append(files, File{Name: name, SizeBytes: aws.ToInt64(listed.Size)})
-				}
+		}
+		for _, listed := range page.Contents {
+			// Consoles and some services list a directory as an empty object.
+			if name := strings.TrimPrefix(aws.ToString(listed.Key), b.prefix); CheckName(name) == nil {
+				files = append(files, File{Name: name, SizeBytes: aws.ToInt64(listed.Size)})
 			}
 		}
 		return nil
 	})
-	return files, err
+	return files, nextToken, err
 }
 
 // Delete sends one request for each file, since services disagree on the checksum that DeleteObjects needs.

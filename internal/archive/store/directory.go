@@ -170,16 +170,19 @@ func readRange(filePath string, offset, length int64) ([]byte, error) {
 	return data, err
 }
 
-func (d *directory) List(prefix, after string, limit int) ([]File, error) {
-	files, err := d.appendFiles(nil, "", prefix, after, limit)
-	if err != nil {
-		return nil, fmt.Errorf("list %s: %w", filepath.Join(d.root, prefix), err)
+// List uses the last name of a page as the token.
+func (d *directory) List(prefix, token string) (files []File, nextToken string, err error) {
+	if files, err = d.appendFiles(nil, "", prefix, token); err != nil {
+		return nil, "", fmt.Errorf("list %s: %w", filepath.Join(d.root, prefix), err)
 	}
-	return files, nil
+	if len(files) == listPageSize {
+		nextToken = files[len(files)-1].Name
+	}
+	return files, nextToken, nil
 }
 
 // appendFiles appends the results of List that are under parent, which is empty or ends with "/".
-func (d *directory) appendFiles(files []File, parent, prefix, after string, limit int) ([]File, error) {
+func (d *directory) appendFiles(files []File, parent, prefix, after string) ([]File, error) {
 	entries, err := os.ReadDir(filepath.Join(d.root, parent))
 	if err != nil {
 		return nil, err
@@ -197,9 +200,9 @@ func (d *directory) appendFiles(files []File, parent, prefix, after string, limi
 		}
 	}
 	slices.Sort(names)
-	for index := 0; index < len(names) && len(files) < limit; index++ {
+	for index := 0; index < len(names) && len(files) < listPageSize; index++ {
 		if name := names[index]; strings.HasSuffix(name, "/") {
-			if files, err = d.appendFiles(files, name, prefix, after, limit); err != nil {
+			if files, err = d.appendFiles(files, name, prefix, after); err != nil {
 				return nil, err
 			}
 		} else if info, err := os.Stat(filepath.Join(d.root, name)); err == nil {

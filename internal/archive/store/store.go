@@ -2,6 +2,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,7 +10,13 @@ import (
 	"strings"
 )
 
-const listPageSize = 1000
+const (
+	listPageSize = 1000
+	// maxReadBytes limits the memory that one response or file can take. The largest file of an archive has about 30 MiB.
+	maxReadBytes = 128 << 20
+)
+
+var errTooLarge = fmt.Errorf("it is too large: the limit of one read is %d bytes", maxReadBytes)
 
 // Errors of Get. Both mean that the archive is damaged if another file refers to the requested bytes.
 var (
@@ -31,17 +38,17 @@ type Store interface {
 	Put(name string, parts ...[]byte) error
 	// Get returns exactly length bytes from offset, or the rest of the file if length is 0. The caller owns the result.
 	Get(name string, offset, length int64) ([]byte, error)
-	// List returns, in ascending order, the first limit files whose names start with prefix and are greater than after.
-	// It returns fewer only if no more exist.
-	List(prefix, after string, limit int) ([]File, error)
+	// List returns a page of the files whose names start with prefix, in no particular order, and the token of the next page.
+	// The token is empty for the first page, and after the last.
+	List(prefix, token string) (files []File, nextToken string, err error)
 	// Delete removes the files that exist among names, in no particular order and not atomically.
 	Delete(names ...string) error
 }
 
-// VisitFiles passes visit each file whose name starts with prefix, in ascending order, until that returns an error.
+// VisitFiles passes visit each file whose name starts with prefix, in no particular order, until that returns an error.
 func VisitFiles(source Store, prefix string, visit func(File) error) error {
-	for after := ""; ; {
-		page, err := source.List(prefix, after, listPageSize)
+	for token, isUsed := "", map[string]bool{}; !isUsed[token]; {
+		page, nextToken, err := source.List(prefix, token)
 		if err != nil {
 			return err
 		}
@@ -50,11 +57,12 @@ func VisitFiles(source Store, prefix string, visit func(File) error) error {
 				return err
 			}
 		}
-		if len(page) < listPageSize {
+		if nextToken == "" {
 			return nil
 		}
-		after = page[len(page)-1].Name
+		isUsed[token], token = true, nextToken
 	}
+	return fmt.Errorf("list %s: the service repeats a continuation token", prefix)
 }
 
 // CheckName returns an error unless a Store accepts name. Names come from the archive's own files, so none may lead outside it.
@@ -72,8 +80,8 @@ func ResolveLength(sizeBytes, offset, length int64) (int64, error) {
 	if offset < 0 || length < 0 || offset > sizeBytes || length > sizeBytes-offset {
 		return 0, fmt.Errorf("%w: it has %d bytes, and offset=%d length=%d was requested", ErrTruncated, sizeBytes, offset, length)
 	}
-	if length == 0 {
-		return sizeBytes - offset, nil
+	if length = cmp.Or(length, sizeBytes-offset); length > maxReadBytes {
+		return 0, fmt.Errorf("length=%d: %w", length, errTooLarge)
 	}
 	return length, nil
 }

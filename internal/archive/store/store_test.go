@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -52,7 +53,7 @@ func TestAbsentDirectoryIsNeitherEmptyNorCreated(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(t, opened.Put("a/b"), fs.ErrNotExist)
 	require.ErrorIs(t, opened.Delete("a/b"), fs.ErrNotExist)
-	_, err = opened.List("a/", "", 1)
+	_, _, err = opened.List("a/", "")
 	require.ErrorIs(t, err, fs.ErrNotExist)
 	_, err = opened.Get("a/b", 0, 0)
 	require.ErrorIs(t, err, fs.ErrNotExist)
@@ -75,16 +76,20 @@ func TestPutDeletesOnlyAbandonedFiles(t *testing.T) {
 }
 
 func TestVisitFilesReadsEveryPage(t *testing.T) {
-	memory, visitedCount := storetest.NewMemory(), 0
+	root, memory := t.TempDir(), storetest.NewMemory()
+	var expected []store.File
 	for index := range 2000 {
-		require.NoError(t, memory.Put(fmt.Sprintf("a/%04d", index)))
+		expected = append(expected, store.File{Name: fmt.Sprintf("a-%04d", index)})
+		require.NoError(t, memory.Put(expected[index].Name))
+		require.NoError(t, os.WriteFile(filepath.Join(root, expected[index].Name), nil, 0o600))
 	}
-	require.NoError(t, store.VisitFiles(memory, "a/", func(file store.File) error {
-		require.Equal(t, fmt.Sprintf("a/%04d", visitedCount), file.Name)
-		visitedCount++
-		return nil
-	}))
-	require.Equal(t, 2000, visitedCount)
+	directory, err := store.Open(store.Location{URL: root})
+	require.NoError(t, err)
+	for _, opened := range []store.Store{memory, directory} {
+		actual, err := storetest.ListSortedFiles(opened, "a-")
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
 }
 
 func TestIncompleteLocationIsRefused(t *testing.T) {
@@ -120,4 +125,59 @@ func TestBucketRepeatsAnInterruptedDownload(t *testing.T) {
 	_, err = opened.Get("other", 0, 0)
 	require.ErrorContains(t, err, "s3://bucket/prefix/other")
 	require.NotErrorIs(t, err, store.ErrNotFound)
+}
+
+func openServedBucket(t *testing.T, handle http.HandlerFunc) store.Store {
+	server := httptest.NewServer(handle)
+	t.Cleanup(server.Close)
+	opened, err := store.Open(store.Location{URL: "s3://bucket", Endpoint: server.URL, AccessKeyID: "id", SecretAccessKey: "secret"})
+	require.NoError(t, err)
+	return opened
+}
+
+// Bug 1342.
+func TestOversizedFileIsAnError(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(root, "header"), nil, 0o600))
+	require.NoError(t, os.Truncate(filepath.Join(root, "header"), 1<<30))
+	directory, err := store.Open(store.Location{URL: root})
+	require.NoError(t, err)
+	for name, opened := range map[string]store.Store{
+		"directory": directory,
+		"declared":  openServedBucket(t, func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("Content-Length", fmt.Sprint(1<<62)) }),
+		"endless": openServedBucket(t, func(writer http.ResponseWriter, _ *http.Request) {
+			for chunk, err := make([]byte, 1<<20), error(nil); err == nil; {
+				_, err = writer.Write(chunk)
+			}
+		}),
+	} {
+		_, err := opened.Get("header", 0, 0)
+		require.ErrorContains(t, err, "too large", name)
+	}
+}
+
+// Bug 1331. The service lists in descending order, and ignores start-after.
+func TestVisitFilesNeedsNoOrder(t *testing.T) {
+	const fileCount, pageSize = 2500, 1000
+	opened := openServedBucket(t, func(writer http.ResponseWriter, request *http.Request) {
+		start, _ := strconv.Atoi(request.FormValue("continuation-token"))
+		end := min(start+pageSize, fileCount)
+		fmt.Fprintf(writer, "<ListBucketResult><IsTruncated>%t</IsTruncated>", end < fileCount)
+		if request.FormValue("prefix") == "a/" {
+			fmt.Fprintf(writer, "<NextContinuationToken>%d</NextContinuationToken>", end)
+		}
+		for index := start; index < end; index++ {
+			fmt.Fprintf(writer, "<Contents><Key>%s%04d</Key></Contents>", request.FormValue("prefix"), fileCount-index)
+		}
+		fmt.Fprint(writer, "</ListBucketResult>")
+	})
+	isVisited := map[string]bool{}
+	visit := func(file store.File) error {
+		require.False(t, isVisited[file.Name], file.Name)
+		isVisited[file.Name] = true
+		return nil
+	}
+	require.NoError(t, store.VisitFiles(opened, "a/", visit))
+	require.Len(t, isVisited, fileCount)
+	require.ErrorContains(t, store.VisitFiles(opened, "without-token/", visit), "continuation token")
 }

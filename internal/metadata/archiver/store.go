@@ -110,8 +110,16 @@ func (b *boundedStore) Get(name string, offset, length int64) ([]byte, error) {
 	return callStore(b, name, func() ([]byte, error) { return b.store.Get(name, offset, length) })
 }
 
-func (b *boundedStore) List(prefix, after string, limit int) ([]store.File, error) {
-	return callStore(b, prefix, func() ([]store.File, error) { return b.store.List(prefix, after, limit) })
+func (b *boundedStore) List(prefix, token string) ([]store.File, string, error) {
+	type listedPage struct {
+		files     []store.File
+		nextToken string
+	}
+	page, err := callStore(b, prefix, func() (page listedPage, err error) {
+		page.files, page.nextToken, err = b.store.List(prefix, token)
+		return page, err
+	})
+	return page.files, page.nextToken, err
 }
 
 func (b *boundedStore) Delete(names ...string) error {

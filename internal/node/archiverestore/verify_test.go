@@ -122,7 +122,7 @@ func TestVerificationNamesEveryDamagedFile(t *testing.T) {
 
 func TestDamageAffectsOnlyThePointsThatNeedTheFile(t *testing.T) {
 	memory := writeArchive(t)
-	packs, err := memory.List("packs/", "", 100)
+	packs, err := storetest.ListSortedFiles(memory, "packs/")
 	require.NoError(t, err)
 	require.NoError(t, memory.Delete(packs[len(packs)-1].Name))
 	result, err := verifyArchive(t, memory)

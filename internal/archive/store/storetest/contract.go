@@ -35,8 +35,8 @@ func CheckContract(t *testing.T, tested store.Store) {
 		require.ErrorContains(t, tested.Put(name), "not a valid name")
 	}
 
-	listNames := func(prefix, after string, limit int) (listed []string) {
-		files, err := tested.List(prefix, after, limit)
+	listNames := func(prefix string) (listed []string) {
+		files, err := ListSortedFiles(tested, prefix)
 		require.NoError(t, err)
 		for _, file := range files {
 			require.EqualValues(t, 10, file.SizeBytes)
@@ -44,11 +44,10 @@ func CheckContract(t *testing.T, tested store.Store) {
 		}
 		return listed
 	}
-	require.Equal(t, names, listNames("", "", 100))
-	require.Equal(t, names[:2], listNames("", "", 2))
-	require.Equal(t, names[2:4], listNames("a", "a/b/c", 100))
-	require.Equal(t, names[1:3], listNames("a/", "", 100))
-	require.Empty(t, listNames("c/", "", 100))
+	require.Equal(t, names, listNames(""))
+	require.Equal(t, names[:4], listNames("a"))
+	require.Equal(t, names[1:3], listNames("a/"))
+	require.Empty(t, listNames("c/"))
 	require.NoError(t, tested.Delete("a/b/c", "c/absent", "a0"))
-	require.Equal(t, []string{"a-b", "a/d", "b/e"}, listNames("", "", 100))
+	require.Equal(t, []string{"a-b", "a/d", "b/e"}, listNames(""))
 }

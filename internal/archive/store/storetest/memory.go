@@ -57,16 +57,29 @@ func (m *Memory) Get(name string, offset, length int64) ([]byte, error) {
 	return slices.Clone(content[offset:][:length]), nil
 }
 
-// List implements store.Store.
-func (m *Memory) List(prefix, after string, limit int) (files []store.File, err error) {
+// List implements store.Store. Its order is descending, so that tests fail if a caller relies on the usual one.
+func (m *Memory) List(prefix, token string) (files []store.File, nextToken string, err error) {
+	const pageSize = 1000
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, name := range slices.Sorted(maps.Keys(m.files)) {
-		if name > after && strings.HasPrefix(name, prefix) && len(files) < limit {
-			files = append(files, store.File{Name: name, SizeBytes: int64(len(m.files[name]))})
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(m.files))) {
+		if (token == "" || name < token) && strings.HasPrefix(name, prefix) {
+			if files = append(files, store.File{Name: name, SizeBytes: int64(len(m.files[name]))}); len(files) == pageSize {
+				return files, name, nil
+			}
 		}
 	}
-	return files, nil
+	return files, "", nil
+}
+
+// ListSortedFiles returns the files of source whose names start with prefix, in ascending order.
+func ListSortedFiles(source store.Store, prefix string) (files []store.File, err error) {
+	err = store.VisitFiles(source, prefix, func(file store.File) error {
+		files = append(files, file)
+		return nil
+	})
+	slices.SortFunc(files, func(left, right store.File) int { return strings.Compare(left.Name, right.Name) })
+	return files, err
 }
 
 // Delete implements store.Store.
@@ -108,12 +121,12 @@ func (i Interceptor) Get(name string, offset, length int64) (data []byte, err er
 }
 
 // List implements store.Store.
-func (i Interceptor) List(prefix, after string, limit int) (files []store.File, err error) {
+func (i Interceptor) List(prefix, token string) (files []store.File, nextToken string, err error) {
 	err = i.Intercept(OperationList, prefix, func() (err error) {
-		files, err = i.Store.List(prefix, after, limit)
+		files, nextToken, err = i.Store.List(prefix, token)
 		return err
 	})
-	return files, err
+	return files, nextToken, err
 }
 
 // Delete implements store.Store.
