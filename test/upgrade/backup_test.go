@@ -28,22 +28,18 @@ func (s *clientState) startBackup() *runningBackup {
 	return backup
 }
 
-// requirePreviousForms checks that every value has the form of the previous release, and that the previous release can use the archive.
+// requirePreviousForms checks that values are compact only if the previous release stores that form, and that it can use the archive.
 func (b *runningBackup) requirePreviousForms() {
-	expected, unexpected := b.countValues()
-	if b.previous.maxVersion >= object.CompactVersion {
-		expected, unexpected = unexpected, expected
-	}
-	require.Positive(b.t, min(expected.objectCount, expected.outcomeCount))
-	require.Zero(b.t, unexpected)
+	messagePack, compact := b.countValues()
+	require.Positive(b.t, min(messagePack.objectCount, messagePack.outcomeCount))
+	require.Equal(b.t, b.previous.maxVersion >= object.CompactVersion, compact != valueCounts{}, "compact values: %+v", compact)
 	b.requireRestore(b.previous)
 }
 
 // requireBothForms follows the finalization.
 func (b *runningBackup) requireBothForms() {
 	messagePack, compact := b.countValues()
-	require.Positive(b.t, min(compact.objectCount, compact.outcomeCount))
-	require.Equal(b.t, b.previous.maxVersion < object.CompactVersion, min(messagePack.objectCount, messagePack.outcomeCount) > 0)
+	require.Positive(b.t, min(messagePack.objectCount, messagePack.outcomeCount, compact.objectCount, compact.outcomeCount))
 	b.requireRestore(b.next)
 	b.requireRefusal(b.previous, archive.ErrLaterRelease.Error(), "backup", "verify", "--from", b.path)
 }
