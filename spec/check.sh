@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check.sh [quick|full] [content|copies|cut|identical|log|map|move|pipeline|plan|prune|publication|quorum|retention|role|rollback|roster|shard|version|witness]...   (default: quick, all models)
+# Usage: check.sh [quick|full] [content|copies|corruption|cut|identical|log|map|move|pipeline|plan|prune|publication|quorum|retention|role|rollback|roster|shard|version|witness]...   (default: quick, all models)
 #
 # quick checks small bounds in under two minutes; full adds the large bounds.
 # Prints one line per case. Exits with 1 if any result differs from the expected
@@ -71,6 +71,17 @@ check_copies() {
 	check_case copies keeps_three_copies MUTANT_CONFIRMATION_BEFORE_SETTING
 	check_case copies has_all_copies MUTANT_COPY_WITHOUT_SEAL
 	check_case copies has_all_copies MUTANT_ADD_A_STALE_COPY
+}
+
+check_corruption() {
+	check_case corruption pass
+	local mutant
+	for mutant in ABSENCE CAUGHT_UP_PEER LAST_COVER; do
+		check_case corruption keeps_acknowledged_value "MUTANT_${mutant}_SUFFICES"
+	done
+	# Both kinds of needless value are removed.
+	check_case corruption is_acknowledged PROBE_REMOVAL_OF_FAILED_PUT
+	check_case corruption is_deleted PROBE_REMOVAL_OF_DELETED_KEY
 }
 
 check_cut() {
@@ -271,27 +282,29 @@ check_witness() {
 	check_case witness pass BATCH_COUNT=1 LIST_LENGTH=3 REQUIRED_COUNT=2 SEAL_COUNT=2
 	check_case witness pass BATCH_COUNT=1 LIST_LENGTH=3 REQUIRED_COUNT=3 WIPE
 	check_large_case witness pass LIST_LENGTH=3 REQUIRED_COUNT=2
-	check_large_case witness pass LIST_LENGTH=2 REQUIRED_COUNT=2 WIPE SEAL_COUNT=2
+	check_large_case witness pass LIST_LENGTH=3 REQUIRED_COUNT=3 WIPE SEAL_COUNT=2
 	local mutant
-	for mutant in FENCE_GET_BEFORE_PROTECTION COPY_ONLY_DIGESTS NEVER_READ_COPIES COPY_BEFORE_LIST READ_TOO_FEW_WITNESSES; do
+	for mutant in FENCE_GET_BEFORE_PROTECTION COPY_ONLY_DIGESTS NEVER_READ_COPIES COPY_BEFORE_LIST; do
 		check_case witness 'acknowledged<=sealed_end' "MUTANT_$mutant" BATCH_COUNT=1
 	done
 	for mutant in PROTECT_WITHOUT_PREFIX HEADER_OMITS_FORMER_LIST GAPS_STAY; do
 		check_case witness 'acknowledged<=sealed_end' "MUTANT_$mutant"
 	done
 	check_case witness is_serving MUTANT_NO_SECOND_CHECK BATCH_COUNT=1
-	check_case witness 'acknowledged<=sealed_end' MUTANT_ANY_DISK_COUNTS BATCH_COUNT=1 LIST_LENGTH=2 REQUIRED_COUNT=2 WIPE
+	check_case witness 'acknowledged<=sealed_end' MUTANT_ONE_OF_EACH_QUORUM_SUFFICES BATCH_COUNT=1 LIST_LENGTH=3 REQUIRED_COUNT=3 WIPE
+	# A fault that R35 does not cover: one of two copies is damaged, and the host of the other is down.
+	check_case witness 'acknowledged<=sealed_end' BATCH_COUNT=1 LIST_LENGTH=3 REQUIRED_COUNT=2 WIPE
 	check_case witness dependent_batches MUTANT_COPY_BEFORE_DEPENDENCY
 	# The successor serves an acknowledged batch that the backend had lost.
 	check_case witness restored_batches PROBE_SURVIVAL BATCH_COUNT=1
 }
 
-(($# > 0)) || set -- content copies cut identical log map move pipeline plan prune publication quorum retention role rollback roster shard version witness
+(($# > 0)) || set -- content copies corruption cut identical log map move pipeline plan prune publication quorum retention role rollback roster shard version witness
 for model in "$@"; do
 	case $model in
-	content | copies | cut | identical | log | map | move | pipeline | plan | prune | publication | quorum | retention | role | rollback | roster | shard | version | witness) "check_$model" ;;
+	content | copies | corruption | cut | identical | log | map | move | pipeline | plan | prune | publication | quorum | retention | role | rollback | roster | shard | version | witness) "check_$model" ;;
 	*)
-		echo "unknown model '$model': expected content, copies, cut, identical, log, map, move, pipeline, plan, prune, publication, quorum, retention, role, rollback, roster, shard, version or witness" >&2
+		echo "unknown model '$model': expected content, copies, corruption, cut, identical, log, map, move, pipeline, plan, prune, publication, quorum, retention, role, rollback, roster, shard, version or witness" >&2
 		exit 2
 		;;
 	esac

@@ -6,8 +6,8 @@
  * The backend restarts once, and keeps any subset of its values, which covers snapshots of different instants.
  * An observation is the set of values that its holder has put or read. A real one is a count, which refuses more.
  * The cluster witnesses are one correct record, which stands for the intersection of two quorums.
- * The first list has LIST_LENGTH log witnesses, and the second has one other. Any of them may be silent,
- * and with WIPE one loses its disk and its disk ID.
+ * The first list has LIST_LENGTH log witnesses on different hosts, and the second has one other. Any of them may be silent.
+ * With WIPE one loses its copies and still answers, as after its journal was damaged, deleted or rolled back.
  * Timeouts are omitted: an unprotected answer has no guarantee. Truncation and the tail's walk are in log.pml.
  */
 
@@ -201,10 +201,11 @@ inline verify_boot() {
 /* Boot 1 loses nothing. */
 inline observe_values(set) { sealer_seen = (boot == 0 -> sealer_seen | (set) : 0) }
 
-#ifdef MUTANT_READ_TOO_FEW_WITNESSES
-#define READ_COUNT (LIST_LENGTH - REQUIRED_COUNT)
-#else
+/* A seal waits for all hosts but one. A list of one witness stands for a whole list. */
+#ifdef MUTANT_ONE_OF_EACH_QUORUM_SUFFICES
 #define READ_COUNT (LIST_LENGTH - REQUIRED_COUNT + 1)
+#else
+#define READ_COUNT (LIST_LENGTH > 1 -> LIST_LENGTH - 1 : 1)
 #endif
 
 #ifdef MUTANT_COPY_ONLY_DIGESTS
@@ -219,11 +220,7 @@ inline restore_copies() {
 		:: atomic {
 			header_lists[highest] & FIRST_LIST ->
 			fetched = fetched | read_copies(witness);
-#ifdef MUTANT_ANY_DISK_COUNTS
 			answer_count++
-#else
-			answer_count = answer_count + ((wiped_witnesses & get_bit(witness)) -> 0 : 1)
-#endif
 		}
 		:: skip
 		fi

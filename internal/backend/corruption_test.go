@@ -97,6 +97,77 @@ func TestCorruptValueThatMayBeAcknowledgedIsNeverRemoved(t *testing.T) {
 	}
 }
 
+// corruptBesideSnapshot stops all servers. Server 0 then has the only copy of an acknowledged key, which is corrupt, and server 1 is rolled back.
+func (c *testCluster) corruptBesideSnapshot(partition backend.Partition) {
+	snapshots := c.cloneDisks(1)
+	for index := range 2 {
+		c.putOnReplica(index, partition, "key", 1, "key")
+	}
+	c.crashAllServers()
+	c.servers[0].disk.CorruptValuesWithPrefix(partition.Class, string(rune(partition.Class)))
+	c.servers[1].disk = snapshots[1]
+}
+
+func (c *testCluster) requireCorruptKeyStays(partition backend.Partition) {
+	c.t.Helper()
+	c.Sleep(time.Minute)
+	_, isFound, err := c.client.Get(partition, "key", backend.GetOptions{})
+	require.ErrorIs(c.t, err, client.ErrNoQuorum, "is_found=%t", isFound)
+	require.EqualValues(c.t, 1, c.getStatus(0).CorruptKeyCount)
+}
+
+// No disk shows that server 1 is old, so its lack of the key proves nothing (R2).
+func TestCorruptValueBesideASnapshotStaysUntilARecovery(t *testing.T) {
+	t.Parallel()
+	for class := range backend.Class(backendrpc.ClassCount) {
+		runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+			partition := backend.Partition{Class: class, Name: "partition"}
+			c.Sleep(3 * c.options.AntiEntropyInterval)
+			c.corruptBesideSnapshot(partition)
+			for range 2 {
+				c.restartAllWithDisks(nil)
+				c.requireCorruptKeyStays(partition)
+			}
+			c.recoverBackend()
+			c.waitForNoCorruptKeys(2 * c.options.AntiEntropyInterval)
+		})
+	}
+}
+
+// The peers catch up without server 0, and later cover the exclusion of its next boot.
+func TestCorruptValueStaysAfterAnOperatorHasExcludedItsServer(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		c.corruptBesideSnapshot(logPartition)
+		c.startServers(0, 1, 2)
+		c.Sleep(time.Second)
+		require.NoError(t, c.callExclude(1, 0))
+		require.NoError(t, c.callExclude(2, 0))
+		for range 2 {
+			c.Sleep(c.options.ExclusionDelay)
+			c.startServer(0)
+			c.Sleep(3 * c.options.AntiEntropyInterval)
+			require.EqualValues(t, 1, c.getStatus(0).CorruptKeyCount)
+			c.crashServer(0)
+		}
+	})
+}
+
+func TestCorruptValueOfAFailedPutIsRemovedAfterACover(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		c.restartServer(0, c.servers[0].disk)
+		c.Sleep(3 * c.options.AntiEntropyInterval)
+		c.putOnReplica(0, logPartition, "key", 1, "key")
+		c.crashServer(0)
+		c.servers[0].disk.CorruptValues(backend.ClassLog)
+		c.Sleep(c.options.ExclusionDelay)
+		c.restartAllWithDisks(nil)
+		c.waitForNoCorruptKeys(2 * c.options.AntiEntropyInterval)
+		require.Zero(t, c.getStatus(0).KeyCount-c.getStatus(1).KeyCount)
+	})
+}
+
 func TestReadErrorsThatEndLeaveNoCorruptKey(t *testing.T) {
 	t.Parallel()
 	for _, faults := range []localstore.DiskFaults{{LacksDescriptors: true}, {FailsReads: true}} {

@@ -40,10 +40,12 @@ func init() {
 		"case !membership.HasCaughtUp:", "case false:"))
 	register("TestFailedWriteEndsTheServerAndLosesNothing", newMutant(2, "a server continues after a failed write", "backend/replication/disk.go",
 		"if err != nil && !errors.Is(err, localstore.ErrClosed) {\n\t\tm.onWriteError", "if false {\n\t\tm.onWriteError"))
-	register("TestCorruptValueThatMayBeAcknowledgedIsNeverRemoved", newMutant(2, "an emptied peer proves that a corrupt key may be absent", "backend/replication/corruption.go",
-		"confirmation.Membership.HasCaughtUp && !confirmation.Membership.IsOld", "true"))
-	register("TestCorruptValueThatMayBeAcknowledgedIsNeverRemoved", newMutant(2, "an excluded peer proves that a corrupt key may be absent", "backend/replication/corruption.go",
-		"r.isCoveredBySurvivor(membership, p)", "true"))
+	register("TestCorruptValueThatMayBeAcknowledgedIsNeverRemoved", newMutant(2, "any peer proves that a corrupt key may be absent",
+		"backend/replication/corruption.go", "(set.isRecoverySource ||", "(true ||"))
+	register("TestCorruptValueBesideASnapshotStaysUntilARecovery", newMutant(2, "a snapshot proves that a corrupt key may be absent",
+		"backend/replication/corruption.go", "= loaded.CommitCounts[class]", "= 0"))
+	register("TestCorruptValueStaysAfterAnOperatorHasExcludedItsServer", newMutant(2, "the cover of a later boot proves that a corrupt key may be absent",
+		"backend/replication/corruption.go", "CoveredBootIDs[r.position] != loaded.BootID", "CoveredBootIDs[r.position] < loaded.BootID"))
 
 	register("TestSwitchStopsTheSourcesBeforeTheTargetsServe", newMutant(26, "a target serves before its import", admission,
 		"if slot.Phase != backendrpc.PhaseSwitching ||", "if true ||"))

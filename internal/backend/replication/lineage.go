@@ -29,7 +29,9 @@ func (r *replicaSet) loadLineage() error {
 		return err
 	}
 	r.loadProgress(lineage)
-	return r.endBoot(r.server.startCommitCounts)
+	err := r.endBoot(r.server.startCommitCounts)
+	r.loadedBoots = r.lineage.Load().Boots[r.position]
+	return err
 }
 
 // updateLineage stores and publishes what change makes of a copy of the lineage.

@@ -31,6 +31,10 @@ type replicaSet struct {
 	// lineage is on the disk, and changes under updateLock. pendingLineage is set by each attempt to catch up (R32).
 	lineage        atomic.Pointer[backendrpc.Lineage]
 	pendingLineage atomic.Pointer[backendrpc.LineageReply]
+	// loadedBoots are this server's boots in the lineage when the process loaded the set. It never changes.
+	loadedBoots []backendrpc.BootProgress
+	// isRecoverySource means that this disk had yet to catch up after a recovery when the process loaded the set. It never changes.
+	isRecoverySource bool
 	// hasUnrecordedWrite is set by a client's write, until recordWrites has run.
 	hasUnrecordedWrite atomic.Bool
 	// isMergeApproved is set by an operator, and lets the set catch up from empty or old disks once (R24).
@@ -55,6 +59,7 @@ func loadReplicaSet(server *Server, layout *backendrpc.Layout, members backendrp
 	if err := server.loadRecord(getMembershipKey(members), membership); err != nil {
 		return nil, err
 	}
+	r.isRecoverySource = membership.RecoverySources[r.position]
 	r.approveRecoveredMerge(membership, r.position)
 	return r, r.loadLineage()
 }
