@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -150,6 +151,33 @@ func TestDeleteJustBeforeARollbackAndAPowerLossOutlastsAFaultOfOneWitness(t *tes
 			}
 		})
 	}
+}
+
+// One holder of the copies returns to a snapshot, which it cannot notice. The other servers start after the seal has read it.
+func TestSealAwaitsIntactLogWitnessesBesideOneWithAnOldJournal(t *testing.T) {
+	t.Parallel()
+	runRollbackFixture(t, 1, 5, func(f *rollbackFixture) {
+		servers := f.listNodes(roleStorage)
+		for _, n := range servers {
+			n.takeSnapshot()
+		}
+		snapshot := f.deleteKeyUnobserved()
+		holders := slices.DeleteFunc(servers, func(n *node) bool { return !n.device.HasJournal() })
+		require.Len(t, holders, 3)
+		f.cutAllPower(nil)
+		holders[0].restoreSnapshot()
+		f.Sleep(time.Second)
+		f.restartOnSnapshot(snapshot)
+		for _, n := range holders[1:] {
+			n.process.Crash()
+		}
+		f.Sleep(15 * time.Second)
+		for _, n := range holders[1:] {
+			f.startNode(n)
+		}
+		require.True(t, f.waitForAllShards(f.successor))
+		require.NoError(t, f.waitForSuccess("the check", func() error { return f.callGateway(f.reader, recoveryTimeout, checkKeyIsDeleted) }))
+	})
 }
 
 // deleteKeyUnobserved returns a snapshot from before the delete, since which no cluster witness has recorded anything.

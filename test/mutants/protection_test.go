@@ -61,8 +61,13 @@ func init() {
 		registerMutants(m.setTest("internal/metadata/commitlog", rollbackTest))
 	}
 	register := func(testName string, m mutant) { registerMutants(m.setTest("internal/cluster/logwitness", testName)) }
-	register(quorumTest, newMutant(35, "an emptied witness counts as read", fetch, "hasAnswered && diskID == listed.DiskID", "hasAnswered && diskID == diskID+0"))
-	register(quorumTest, newMutant(35, "a seal reads too few witnesses", fetch, "unreadCount < l.RequiredCount", "unreadCount <= l.RequiredCount"))
+	registerMutants(newMutant(35, "the answer of one witness ends the wait of a seal", fetch, "if !spansHosts(silent) {",
+		"if !spansHosts(silent) || len(silent) < l.RequiredCount {").setTest(simulationPackage, "TestSealAwaitsIntactLogWitnessesBesideOneWithAnOldJournal"))
+	registerMutants(newMutant(32, "an unreadable record confirms a boot", "cluster/witness/server.go", "if loadErr != nil && s.saved", "if false && s.saved").
+		setTest("internal/cluster/witness", "TestWitnessWithACorruptRecordAnswersNoCheckUntilAnExchange"))
+	register(quorumTest, newMutant(35, "a seal awaits no witness", fetch, "if !spansHosts(silent) {", "if true || !spansHosts(silent) {"))
+	register("TestDamagedFrameHidesNoLaterFrame", newMutant(35, "a damaged frame ends its segment", "cluster/logwitness/frame.go",
+		"offset += blockBytes", "offset += len(segment)"))
 	register(journalTest, newMutant(35, "a witness overwrites live copies", journal, "if j.isLive(incarnation, sequence) {", "if false && j.isLive(incarnation, sequence) {"))
 	register(journalTest, newMutant(35, "a witness acknowledges a failed write", journal, "respond(&rpc.Empty{}, err)", "_ = err\n\t\t\trespond(&rpc.Empty{}, nil)"))
 	const retirementTest = "TestCopiesStayUntilAMapThatFollowsTheirsHasRetiredTheLog"

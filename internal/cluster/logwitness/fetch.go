@@ -41,10 +41,10 @@ func (c *Client) FetchCopies(incarnation clustermap.IncarnationID, lists []List)
 		}
 		return nil
 	})
-	batches, answeredDisks := map[uint64][]byte{}, map[string]clustermap.DiskID{}
+	batches, hasAnswered := map[uint64][]byte{}, map[string]bool{}
 	for index, reply := range replies {
 		if reply != nil {
-			answeredDisks[peers[index].Name] = reply.DiskID
+			hasAnswered[peers[index].Name] = true
 			for found := range scanEntries(reply.Data.GetBytes()) {
 				batches[found.sequence] = found.batch
 			}
@@ -53,7 +53,7 @@ func (c *Client) FetchCopies(incarnation clustermap.IncarnationID, lists []List)
 	// A round since the check of the present boots may have released copies, or admitted one whose map the backend lacks.
 	waivedNames, err := c.VerifyBackend()
 	for _, list := range lists {
-		if names := list.listAwaited(current, answeredDisks, waivedNames); names != nil && err == nil {
+		if names := list.listAwaited(current, hasAnswered, waivedNames); names != nil && err == nil {
 			err = fmt.Errorf("a backend server has restarted since the last batch, and %s may hold the only copies of later ones; start those. "+
 				"If they stay down, and no backend disk was rolled back, run 'tenure witness waive %s'", strings.Join(names, ", "), strings.Join(names, " "))
 		}
@@ -61,23 +61,17 @@ func (c *Client) FetchCopies(incarnation clustermap.IncarnationID, lists []List)
 	return batches, err
 }
 
-// listAwaited returns nil if the disks that have answered include one of any RequiredCount. It also does if the others
-// are on one host, whose loss must not block a takeover (P5), or cannot return, or are waived.
-func (l List) listAwaited(current *clustermap.Map, answeredDisks map[string]clustermap.DiskID, waivedNames []string) (names []string) {
-	unreadCount := 0
+// listAwaited returns the silent witnesses that can return and are not waived. It returns nil if those are on one host, whose loss must not
+// block a takeover (P5). No answer stands for another witness, since a server cannot tell that its journal is damaged, deleted or old.
+func (l List) listAwaited(current *clustermap.Map, hasAnswered map[string]bool, waivedNames []string) (names []string) {
 	var silent []*clustermap.StorageServer
 	for _, listed := range l.Witnesses {
-		diskID, hasAnswered := answeredDisks[listed.Name]
-		if hasAnswered && diskID == listed.DiskID {
-			continue
-		}
-		unreadCount++
 		server := current.FindStorageServer(listed.Name)
-		if !hasAnswered && server != nil && !server.Lost && server.DiskID == listed.DiskID && !slices.Contains(waivedNames, listed.Name) {
+		if !hasAnswered[listed.Name] && server != nil && !server.Lost && server.DiskID == listed.DiskID && !slices.Contains(waivedNames, listed.Name) {
 			silent, names = append(silent, server), append(names, listed.Name)
 		}
 	}
-	if unreadCount < l.RequiredCount || !spansHosts(silent) {
+	if !spansHosts(silent) {
 		return nil
 	}
 	return names

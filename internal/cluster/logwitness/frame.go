@@ -3,6 +3,7 @@ package logwitness
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -68,16 +69,18 @@ func isUnused(segment []byte) bool {
 	return [frameHeaderBytes]byte(segment) == [frameHeaderBytes]byte{}
 }
 
-// scanSegment yields the entries of the valid frames at the start of segment that have the salt of the first.
-// The bytes after those are from an earlier use of the segment, and may be a client's key that imitates a frame.
+// scanSegment yields the entries of the valid frames that have the salt at the start of segment, also after a damaged frame.
+// Other bytes are from an earlier use of the segment, and may be a client's key that imitates a frame.
 func scanSegment(segment []byte) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
 		for offset := 0; offset+frameHeaderBytes <= len(segment); {
-			frame := segment[offset:]
+			frame, salt := segment[offset:], binary.LittleEndian.Uint64(segment[8:])
 			end := frameHeaderBytes + int(binary.LittleEndian.Uint32(frame[16:]))
-			hasSameSalt := binary.LittleEndian.Uint64(frame[8:]) == binary.LittleEndian.Uint64(segment[8:])
+			// A client can guess the salt of an erased block.
+			hasSameSalt := binary.LittleEndian.Uint64(frame[8:]) == salt && salt != 0 && salt != math.MaxUint64
 			if !hasSameSalt || end > len(frame) || binary.LittleEndian.Uint64(frame) != xxh3.Hash(frame[8:end]) {
-				return
+				offset += blockBytes
+				continue
 			}
 			for found := range scanEntries(frame[frameHeaderBytes:end]) {
 				if !yield(found) {

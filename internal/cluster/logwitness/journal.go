@@ -201,7 +201,7 @@ func (j *journal) writeFrame(frame []byte) (err error) {
 		}
 	}
 	if err := j.file.Write(int64(j.activeIndex*j.options.SegmentBytes+j.activeOffset), sealFrame(frame, j.salt, paddedSize)); err != nil {
-		// The file may have been deleted, and a reader would stop at the torn frame.
+		// The file may have been deleted, and the torn frame may hold the salt of its segment.
 		err = errors.Join(err, sched.RunInGoroutine(j.runtime, j.file.Close))
 		j.file, j.activeIndex = nil, noSegment
 		return fmt.Errorf("write the journal of log copies: %w", err)

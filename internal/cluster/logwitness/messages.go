@@ -50,7 +50,8 @@ type LogRequest struct{ Incarnation clustermap.IncarnationID }
 // ReadReply has the unreleased entries of a log as its attachment, in the encoding of the journal.
 type ReadReply struct {
 	rpc.Attachment `msg:"-"`
-	DiskID         clustermap.DiskID
+	// DiskID is read only by releases up to cluster version 12.
+	DiskID clustermap.DiskID
 }
 
 // ObservedReply has the Observed of the log's next AppendRequest, or 0 if the receiver does not write that log.

@@ -67,19 +67,19 @@ func TestSealAwaitsTheWitnessesThatMayHoldTheOnlyCopies(t *testing.T) {
 	const first, second, third = "storage-000", "storage-001", "storage-002"
 	for name, test := range map[string]struct {
 		requiredCount int
-		answeredDisks map[string]clustermap.DiskID
+		hasAnswered   map[string]bool
 		change        func(servers []clustermap.StorageServer)
 		waivedNames   []string
 		expected      []string
 	}{
 		"none of three":         {requiredCount: 3, expected: []string{first, second, third}},
-		"one of three":          {requiredCount: 3, answeredDisks: map[string]clustermap.DiskID{first: 0}},
-		"one beside two copies": {requiredCount: 2, answeredDisks: map[string]clustermap.DiskID{first: 0}, expected: []string{second, third}},
-		"another disk":          {requiredCount: 3, answeredDisks: map[string]clustermap.DiskID{first: 9}, expected: []string{second, third}},
+		"one of three":          {requiredCount: 3, hasAnswered: map[string]bool{first: true}, expected: []string{second, third}},
+		"two of three":          {requiredCount: 3, hasAnswered: map[string]bool{first: true, second: true}},
+		"one beside two copies": {requiredCount: 2, hasAnswered: map[string]bool{first: true}, expected: []string{second, third}},
 		"waived":                {requiredCount: 3, waivedNames: []string{first, second}},
 		"lost and replaced":     {requiredCount: 3, change: func(servers []clustermap.StorageServer) { servers[0].Lost, servers[1].DiskID = true, 9 }},
 		"one host": {
-			requiredCount: 2, answeredDisks: map[string]clustermap.DiskID{first: 0},
+			requiredCount: 2, hasAnswered: map[string]bool{first: true},
 			change: func(servers []clustermap.StorageServer) { servers[1].Host = servers[2].Host },
 		},
 	} {
@@ -88,6 +88,6 @@ func TestSealAwaitsTheWitnessesThatMayHoldTheOnlyCopies(t *testing.T) {
 			test.change(current.StorageServers)
 		}
 		list := List{Witnesses: []Witness{{first, 0}, {second, 1}, {third, 2}}, RequiredCount: test.requiredCount}
-		require.Equal(t, test.expected, list.listAwaited(current, test.answeredDisks, test.waivedNames), name)
+		require.Equal(t, test.expected, list.listAwaited(current, test.hasAnswered, test.waivedNames), name)
 	}
 }

@@ -2,11 +2,13 @@ package logwitness
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -204,6 +206,26 @@ func TestFrameWithinAnOverwrittenBatchIsNoEntry(t *testing.T) {
 	segment := encodeFrame(2, entry{sequence: 1, batch: imitation})
 	copy(segment, encodeFrame(3, entry{sequence: 2}))
 	require.Equal(t, []entry{{sequence: 2, batch: []byte{}}}, slices.Collect(scanSegment(segment)))
+}
+
+func TestDamagedFrameHidesNoLaterFrame(t *testing.T) {
+	for damagedIndex := range 2 {
+		for _, offset := range []int{0, frameHeaderBytes - 1, frameHeaderBytes} {
+			frames := [][]byte{encodeFrame(1, entry{sequence: 1}), encodeFrame(1, entry{sequence: 2}), encodeFrame(1, entry{sequence: 3})}
+			frames[damagedIndex][offset] ^= 0xff
+			segment := append(slices.Concat(frames...), encodeFrame(2, entry{sequence: 4})...)
+			expected := []entry{{sequence: uint64(2 - damagedIndex), batch: []byte{}}, {sequence: 3, batch: []byte{}}}
+			require.Equal(t, expected, slices.Collect(scanSegment(segment)), "frame=%d offset=%d", damagedIndex, offset)
+		}
+	}
+}
+
+func TestErasedSaltAdmitsNoImitatedFrame(t *testing.T) {
+	for _, salt := range []uint64{0, math.MaxUint64} {
+		segment := slices.Concat(encodeFrame(1, entry{sequence: 1}), encodeFrame(salt, entry{sequence: 2}))
+		binary.LittleEndian.PutUint64(segment[8:], salt)
+		require.Empty(t, slices.Collect(scanSegment(segment)), "salt=%x", salt)
+	}
 }
 
 func FuzzScanSegment(f *testing.F) {

@@ -54,18 +54,21 @@ type Server struct {
 	receivedCount uint64
 }
 
-// Serve makes a storage server a witness. It disregards a record that it cannot read, since the next exchange replaces that.
+// Serve makes a storage server a witness. If it cannot read its record, it confirms no boot until an exchange has replaced that.
 func Serve(dependencies ServerDependencies) *Server {
 	s := &Server{ServerDependencies: dependencies, lock: sched.NewSemaphore(dependencies.Endpoint.Runtime, 1)}
-	saved, err := loadRecord(s.Store)
-	if err != nil {
-		s.Logger.Warn("cannot read the observations of the backend", "error", err)
+	saved, loadErr := loadRecord(s.Store)
+	if loadErr != nil {
+		s.Logger.Warn("cannot read the observations of the backend", "error", loadErr)
 		saved = &Record{}
 	}
 	s.loaded = saved
 	s.saved.Store(saved)
 	s.loss.Store(newLossState(saved))
 	getRecord.Handle(s.Endpoint, func(*rpc.Empty) (*Record, error) {
+		if loadErr != nil && s.saved.Load() == s.loaded {
+			return nil, fmt.Errorf("read the observations of the backend: %w", loadErr)
+		}
 		record := *s.saved.Load()
 		record.DiskPosition, record.Loss = s.GetDiskPosition(), LossState{}
 		return &record, nil

@@ -230,3 +230,14 @@ func TestFirstRequestAfterARestartKeepsOnlyARecordOfTheCurrentTerm(t *testing.T)
 		}))
 	}
 }
+
+func TestWitnessWithACorruptRecordAnswersNoCheckUntilAnExchange(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		peers := []rpc.Peer{startWitness(s, storageBootID, &memoryStore{encoded: []byte("corrupt")}).GetPeer()}
+		endpoint := s.StartProcess("checker").GetEndpoint()
+		require.Nil(t, fetchRecords(endpoint, getRecord, peers)[0])
+		runPublisher(t, s, storageBootID, memberIncarnation, backendrpc.Observation{BootIDs: backendrpc.BootIDs{2, 4, 6}})
+		require.NotNil(t, fetchRecords(endpoint, getRecord, peers)[0])
+	}))
+}

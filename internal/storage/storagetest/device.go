@@ -143,6 +143,13 @@ func (d *Device) RollBack(snapshot Snapshot) {
 	d.identity, d.volumes, d.journal = snapshot.identity, cloneSynced(snapshot.volumes), snapshot.journal.cloneSynced()
 }
 
+// HasJournal reports whether the device has received a log copy.
+func (d *Device) HasJournal() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.journal != nil
+}
+
 // Wipe unmounts the device, and erases it.
 func (d *Device) Wipe() { d.RollBack(Snapshot{}) }
 
