@@ -104,6 +104,7 @@ type Gateway struct {
 
 	bucketIndex   clustermap.BucketIndex
 	contention    contentionTable
+	failedReads   failedReadTable
 	replaceMemory *sched.Semaphore
 	// pendingWrites and pendingLookups recycle what would otherwise be half of a gateway's garbage. They are
 	// not global, because a simulated crash unwinds a task while the dead gateway still refers to its permit.

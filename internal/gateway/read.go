@@ -67,8 +67,9 @@ func (r *objectReader) open() (err error) {
 		if r.source = nil; errors.Is(err, object.ErrOverloaded) || errors.Is(err, object.ErrClientGone) {
 			return err
 		}
-		if err = r.reloadPointer(err); err != nil {
-			return err
+		if reloadErr := r.reloadPointer(err); reloadErr != nil {
+			r.gateway.recordFailedRead(r.version.Pieces, err)
+			return reloadErr
 		}
 	}
 }
@@ -101,6 +102,7 @@ func (r *objectReader) reopen(readErr error) error {
 	}
 	_ = r.Close()
 	if err != nil {
+		r.gateway.recordFailedRead(r.version.Pieces, readErr)
 		return err
 	}
 	return r.open()

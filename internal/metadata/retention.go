@@ -111,7 +111,7 @@ func (t *transaction) getWriteTime(bucket *clustermap.Bucket, stamp clustermap.C
 	return writtenAt
 }
 
-// checkHit reports whether the encoded version of key is uncovered in current, and then passes the hit to the listener, which may set *isEvictable.
+// checkHit reports whether the encoded version of key is uncovered in current, and then sets *isEvictable (R53). The listener gets a hit that can be refreshed.
 func (r *retentionState) checkHit(current *clustermap.Map, id clustermap.BucketID, key string, version []byte, isEvictable *bool) bool {
 	bucket := current.FindBucket(id)
 	if bucket == nil || len(bucket.Retention.Groups) == 0 {
@@ -124,7 +124,9 @@ func (r *retentionState) checkHit(current *clustermap.Map, id clustermap.BucketI
 	if _, highest := clustermap.FindGroups(&bucket.Retention, key); highest != nil && writtenAt < highest.Cutoff {
 		return false
 	}
-	if listener := r.hitListener.Load(); listener != nil && writtenAt < bucket.Retention.MarkBefore && isRefreshable(bucket, key) {
+	if retention := &bucket.Retention; !isRefreshable(bucket, key) {
+		*isEvictable = writtenAt < max(retention.EvictableBefore, retention.RefreshBefore)
+	} else if listener := r.hitListener.Load(); listener != nil && writtenAt < retention.MarkBefore {
 		*isEvictable = (*listener)(current, bucket, key, writtenAt)
 	}
 	return true

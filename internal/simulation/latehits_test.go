@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
 )
@@ -49,5 +50,32 @@ func TestHitProtectsItsObjectUnlessItIsEvictable(t *testing.T) {
 		t.Logf("protected=%d evictable=%d lost=%d", protectedCount, evictableCount, lostCount)
 		require.Positive(t, protectedCount)
 		require.Positive(t, evictableCount)
+	})
+}
+
+// Such an object gets no refresh, so it must be evictable for about the last quarter of its time in the cache, and no longer.
+func TestObjectWithALifetimeIsEvictableLongBeforeItsEviction(t *testing.T) {
+	const turnover = 32 * time.Second
+	runCacheTest(t, turnover, func(f *cacheFixture) {
+		require.NoError(f.t, f.callAnyGateway(func(gateway *role.Gateway) error {
+			return gateway.ControllerClient.SetBucketLimits(mainBucket, controllerrpc.LimitsChange{ExpireAfter: new(time.Hour)})
+		}))
+		f.putCachedObject("blob", cachedObjectBytes)
+		var promisedAt time.Duration
+		for deadline := f.Now() + 2*turnover; ; f.Sleep(200 * time.Millisecond) {
+			require.Less(f.t, f.Now(), deadline, "a hit has extended the object's life")
+			err := f.callAnyGateway(func(gateway *role.Gateway) error {
+				version, err := gateway.Store.HeadObject(getName("blob"))
+				if err == nil && !version.IsEvictable {
+					promisedAt = f.Now()
+				}
+				return err
+			})
+			if errors.Is(err, object.ErrNoSuchKey) {
+				break
+			}
+			require.NoError(f.t, err)
+		}
+		require.InDelta(t, (turnover / 4).Seconds(), (f.Now() - promisedAt).Seconds(), (turnover / 16).Seconds())
 	})
 }

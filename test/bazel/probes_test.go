@@ -97,7 +97,7 @@ func listUploadProbes(size int) []probe {
 			return append(reapitest.Compress(data[:size/2]), reapitest.Compress(data[size/2:])...)
 		}), "sent size, equal", ""},
 		{"duplicate", upload(plainKind, true, bytes.Clone), "sent size, equal", ""},
-		{"compressed duplicate", upload(zstdKind, true, reapitest.Compress), "-1, equal", ""},
+		{"compressed duplicate", upload(zstdKind, true, reapitest.Compress), "sent size, equal", "-1, equal"},
 		{"wrong bytes", upload(plainKind, false, corrupt), refused, peerRefused},
 		{"too few bytes", upload(plainKind, false, func(data []byte) []byte { return data[1:] }), refused, peerRefused},
 		{"too many bytes", upload(plainKind, false, func(data []byte) []byte { return append(data, 0) }), refused, "OutOfRange, NotFound"},
@@ -178,18 +178,18 @@ func listStreamProbes() []probe {
 		{"later offset in uncompressed bytes", send(zstdKind, func(name string, data []byte) requests {
 			return requests{{ResourceName: name, Data: reapitest.Compress(data[:900])}, {WriteOffset: 900, Data: reapitest.Compress(data[900:]), FinishWrite: true}}
 		}), "InvalidArgument, missing", "OK, present"},
-		{"duplicate is answered before its end", func(c *reapitest.Client) string {
+		{"unfinished duplicate", func(c *reapitest.Client) string {
 			data := reapitest.GenerateBlob(mediumBytes)
 			size, err := c.SendRequests(&bytestream.WriteRequest{ResourceName: c.FormatWriteName(plainKind, storeBlob(c, data)), Data: data[:5]})
 			return fmt.Sprint(formatCode(err), " ", size)
-		}, "OK 100000", ""},
+		}, "InvalidArgument 0", "OK 100000"},
 		{"status of a stored blob", func(c *reapitest.Client) string { return query(c, storeBlob(c, reapitest.GenerateBlob(50))) }, "OK 50 true", ""},
 		{"status of an absent blob", func(c *reapitest.Client) string { return query(c, generateDigest()) }, "OK 0 false", ""},
 		{"empty blob", func(c *reapitest.Client) string {
 			digest := reapitest.ComputeDigest(nil)
 			data, err := c.ReadBlob(digest)
 			return describePresence(c, digest) + ", " + describeData(nil, data, err) + ", " + describeUpload(c, zstdKind, nil, reapitest.Compress(nil))
-		}, "present, equal, -1, equal", ""},
+		}, "present, equal, sent size, equal", "present, equal, -1, equal"},
 		{"BLAKE3 in a name", func(c *reapitest.Client) string {
 			return formatCode(getError(c.ReadResource(c.FormatReadName("blobs/blake3", generateDigest()), 0, 0)))
 		}, "InvalidArgument", ""},

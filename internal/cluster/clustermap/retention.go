@@ -6,6 +6,8 @@ import (
 	"sort"
 	"strings"
 	"time"
+
+	"tenure/internal/platform/clusterversion"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -50,6 +52,8 @@ type Retention struct {
 	EvictedBytes int64 `msg:",omitempty"`
 	// AbortBefore is the highest cutoff that the cache size has required. An upload without a write since then is aborted.
 	AbortBefore ClusterTime `msg:",omitempty"`
+	// EvictableBefore is the write time below which one round could evict an object that has a lifetime, and so gets no refresh (R53).
+	EvictableBefore ClusterTime `msg:",omitempty" since:"13"`
 }
 
 // Group is the objects of one bucket whose keys start with Prefix, and that a rule or limit removes by age.
@@ -72,10 +76,14 @@ func (l *BucketLimits) GetCacheMinAge() time.Duration {
 	return l.CacheMinAge
 }
 
+// EvictableBeforeVersion is the cluster version from which a map has Retention.EvictableBefore.
+const EvictableBeforeVersion clusterversion.Version = 13
+
 // IsEqual reports whether r and other have the same contents.
 func (r *Retention) IsEqual(other *Retention) bool {
 	return r.GroupsChangedAt == other.GroupsChangedAt && r.MarkBefore == other.MarkBefore && r.RefreshBefore == other.RefreshBefore &&
-		r.EvictedCount == other.EvictedCount && r.EvictedBytes == other.EvictedBytes && r.AbortBefore == other.AbortBefore && slices.Equal(r.Groups, other.Groups)
+		r.EvictedCount == other.EvictedCount && r.EvictedBytes == other.EvictedBytes && r.AbortBefore == other.AbortBefore &&
+		r.EvictableBefore == other.EvictableBefore && slices.Equal(r.Groups, other.Groups)
 }
 
 // IncludesGroups reports whether the sorted groups have the prefix of each of others.

@@ -188,8 +188,8 @@ func (z Group) Msgsize() (s int) {
 func (z *Retention) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.GroupRemovedAt == 0 {
 		zb0001Len--
@@ -206,6 +206,10 @@ func (z *Retention) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.AbortBefore == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.EvictableBefore == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -250,6 +254,11 @@ func (z *Retention) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "AbortBefore"
 			o = append(o, 0xab, 0x41, 0x62, 0x6f, 0x72, 0x74, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
 			o = msgp.AppendInt64(o, int64(z.AbortBefore))
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "EvictableBefore"
+			o = append(o, 0xaf, 0x45, 0x76, 0x69, 0x63, 0x74, 0x61, 0x62, 0x6c, 0x65, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+			o = msgp.AppendInt64(o, int64(z.EvictableBefore))
 		}
 	}
 	return
@@ -358,6 +367,16 @@ func (z *Retention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.AbortBefore = ClusterTime(zb0007)
 			}
+		case "EvictableBefore":
+			{
+				var zb0008 int64
+				zb0008, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EvictableBefore")
+					return
+				}
+				z.EvictableBefore = ClusterTime(zb0008)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -376,6 +395,6 @@ func (z *Retention) Msgsize() (s int) {
 	for za0001 := range z.Groups {
 		s += z.Groups[za0001].Msgsize()
 	}
-	s += 16 + msgp.Uint64Size + 15 + msgp.Uint64Size + 11 + msgp.Int64Size + 14 + msgp.Int64Size + 13 + msgp.Int64Size + 13 + msgp.Int64Size + 12 + msgp.Int64Size
+	s += 16 + msgp.Uint64Size + 15 + msgp.Uint64Size + 11 + msgp.Int64Size + 14 + msgp.Int64Size + 13 + msgp.Int64Size + 13 + msgp.Int64Size + 12 + msgp.Int64Size + 16 + msgp.Int64Size
 	return
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
@@ -14,6 +15,17 @@ var ErrNoBazelCache = errors.New("no bazel-cache rule covers the key")
 func (s *Service) IsBazelCache(name object.Name) bool {
 	bucket := s.store.FindKnownBucket(name.Bucket)
 	return bucket != nil && bucket.IsBazelCache(name.Key)
+}
+
+// MayBeLost is that of the Store, for a result of an authorized lookup.
+func (s *Service) MayBeLost(version *object.Object) bool { return s.store.MayBeLost(version) }
+
+// FindCacheMinAge returns the age below which no object of bucket is evicted, or 0 if the gateway's map lacks it. It never waits.
+func (s *Service) FindCacheMinAge(bucket string) time.Duration {
+	if found := s.store.FindKnownBucket(bucket); found != nil {
+		return found.Limits.GetCacheMinAge()
+	}
+	return 0
 }
 
 // CheckBazelCache returns nil if the principal may download name, and IsBazelCache. Only the latest map can give it ErrNoBazelCache.

@@ -55,6 +55,8 @@ type objectStore interface {
 	LookUpObject(input object.LookupInput) (*object.Object, error)
 	StartLookup(input object.LookupInput, receiver sched.Receiver[*object.Object])
 	DownloadObject(input object.LookupInput, version *object.Object, offset, length int64) (io.ReadCloser, error)
+	// MayBeLost reports whether the known map or a failed read shows bytes of version as lost. It never waits.
+	MayBeLost(version *object.Object) bool
 	ListEntries(input *object.ListInput) (object.ListPage, error)
 	PutObject(input *object.PutInput) (object.WriteResult, error)
 	StartPut(input *object.PutInput, receiver sched.Receiver[object.WriteResult])

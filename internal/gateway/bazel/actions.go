@@ -29,29 +29,30 @@ func (c *Cache) ReadActionResult(hash string) (encoded []byte, tag object.ETag, 
 	return encoded, tag, err
 }
 
-// readCompleteResult is ReadActionResult for a known version. An entry that is invalid or exceeds a limit is a miss, so that the next build replaces it.
+// readCompleteResult is ReadActionResult for a known version. An entry that is lost, invalid or above a limit is a miss, so that the next build replaces it.
 func (c *Cache) readCompleteResult(name object.Name, version *object.Object) ([]byte, error) {
-	if version.Size > MaxMessageBytes {
+	if version.Size > MaxMessageBytes || c.request.GetService().MayBeLost(version) {
 		return nil, object.ErrNoSuchKey
 	}
 	downloads := []api.Download{{Name: name, Version: version}}
 	if err := c.downloadVersions(downloads, version.Size); err != nil {
 		return nil, err
-	} else if downloads[0].Err != nil {
-		return nil, downloads[0].Err
 	}
-	named, err := c.listNamedBlobs(downloads[0].Data)
-	var missing []*remote.Digest
+	var named, missing []*remote.Digest
+	err := downloads[0].Err
+	if err == nil {
+		named, err = c.listNamedBlobs(downloads[0].Data)
+	}
 	if err == nil {
 		missing, err = c.FindMissingBlobs(named)
 	}
-	if len(missing) > 0 || errors.Is(err, ErrInvalid) {
+	if len(missing) > 0 || errors.Is(err, ErrInvalid) || errors.Is(err, object.ErrDataLost) {
 		return nil, object.ErrNoSuchKey
 	}
 	return downloads[0].Data, err
 }
 
-// listNamedBlobs returns the digests in an encoded ActionResult, and those in its trees that exist.
+// listNamedBlobs returns the digests in an encoded ActionResult, and those in its trees. A missing tree gets object.ErrNoSuchKey.
 func (c *Cache) listNamedBlobs(encoded []byte) ([]*remote.Digest, error) {
 	result := new(remote.ActionResult)
 	if err := DecodeMessage(&c.request.Memory, encoded, result); err != nil {
@@ -70,7 +71,7 @@ func (c *Cache) listNamedBlobs(encoded []byte) ([]*remote.Digest, error) {
 		}
 		return nil
 	}
-	reader := treeReader{Cache: c}
+	reader := treeReader{Cache: c, requiresPresence: true}
 	err = reader.readMessages(&trees, func(blob *Blob) error {
 		tree := new(remote.Tree)
 		err := DecodeMessage(&c.request.Memory, blob.Data, tree)

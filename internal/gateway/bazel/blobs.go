@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 
 	remote "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
@@ -38,7 +39,10 @@ func selectBlobs(blobs []Blob) (selected []*Blob) {
 }
 
 // ReadBlobs sets the Data or the Err of each of blobs. The data stays charged to the request's memory, and is valid until ReleaseData.
-func (c *Cache) ReadBlobs(blobs []Blob) error {
+func (c *Cache) ReadBlobs(blobs []Blob) error { return c.readBlobs(blobs, false) }
+
+// readBlobs gives object.ErrNoSuchKey to a blob that decidePresence finds missing, if requiresPresence is set.
+func (c *Cache) readBlobs(blobs []Blob, requiresPresence bool) error {
 	for chunk := range slices.Chunk(selectBlobs(blobs), api.MaxBatchCount) {
 		lookups, err := c.lookUpBlobs(len(chunk), func(index int) *remote.Digest { return chunk[index].Digest })
 		if err != nil {
@@ -49,6 +53,8 @@ func (c *Cache) ReadBlobs(blobs []Blob) error {
 		for index, blob := range chunk {
 			if lookup := &lookups[index]; lookup.Err != nil {
 				blob.Err = lookup.Err
+			} else if requiresPresence && c.decidePresence(lookup) == blobMissing {
+				blob.Err = object.ErrNoSuchKey
 			} else {
 				found, downloads = append(found, blob), append(downloads, api.Download{Name: lookup.Name, Version: lookup.Version})
 				byteCount += lookup.Version.Size
@@ -105,7 +111,7 @@ func convertSuperseded(err error) error {
 	return err
 }
 
-// OpenBlob returns length bytes from offset of a blob that is not empty. The caller charges the reader's memory.
+// OpenBlob returns length bytes from offset of a blob that is not empty. If length is 0, it only looks the blob up. The caller charges the reader's memory.
 func (c *Cache) OpenBlob(digest *remote.Digest, offset, length int64) (io.ReadCloser, object.ETag, error) {
 	lookups, err := c.lookUpBlobs(1, func(int) *remote.Digest { return digest })
 	if err != nil {
@@ -114,6 +120,9 @@ func (c *Cache) OpenBlob(digest *remote.Digest, offset, length int64) (io.ReadCl
 		return nil, object.ETag{}, lookups[0].Err
 	}
 	version := lookups[0].Version
+	if length == 0 {
+		return io.NopCloser(strings.NewReader("")), version.ETag, nil
+	}
 	content, err := c.request.DownloadObject(lookups[0].Name, version, offset, length)
 	return content, version.ETag, convertSuperseded(err)
 }

@@ -19,6 +19,42 @@ const (
 	refreshTimeout      = time.Second
 )
 
+// presence is what a client may assume of a blob.
+type presence uint8
+
+const (
+	blobPresent presence = iota
+	blobMissing
+	// blobAwaitsRefresh is missing until the refresh that its lookup has started.
+	blobAwaitsRefresh
+)
+
+// decidePresence takes a lookup that has found a blob or its absence. It decides every answer that promises a blob (R53), and never waits.
+func (c *Cache) decidePresence(found *api.Lookup) presence {
+	service := c.request.GetService()
+	if found.Err != nil || service.MayBeLost(found.Version) {
+		return blobMissing
+	}
+	lifetime := service.FindLifetime(found.Name, false).Milliseconds
+	switch {
+	case lifetime > 0 && c.isWithinMargin(found.Version, lifetime):
+		return blobMissing
+	case !found.Version.IsEvictable:
+		return blobPresent
+	case lifetime == 0:
+		return blobAwaitsRefresh
+	case c.isWithinMargin(found.Version, service.FindCacheMinAge(found.Name.Bucket).Milliseconds()): // A refresh would extend its lifetime.
+		return blobMissing
+	}
+	return blobPresent
+}
+
+// isWithinMargin reports whether version has less than assumedLifetime of lifetimeMilliseconds left, and less than half. An upload restarts its age.
+func (c *Cache) isWithinMargin(version *object.Object, lifetimeMilliseconds int64) bool {
+	age := int64(c.request.GetService().GetClusterTime() - version.WrittenAt)
+	return age > lifetimeMilliseconds-min(lifetimeMilliseconds/2, assumedLifetime.Milliseconds())
+}
+
 // FindMissingBlobs returns those of digests that a client cannot rely on, in their order. The lookups prolong the others.
 func (c *Cache) FindMissingBlobs(digests []*remote.Digest) ([]*remote.Digest, error) {
 	isMissing, pending := make([]bool, len(digests)), make([]int, 0, len(digests))
@@ -65,8 +101,9 @@ func (c *Cache) checkPresence(digests []*remote.Digest, indexes []int, isMissing
 			if lookup.Err != nil && !errors.Is(lookup.Err, object.ErrNoSuchKey) {
 				return nil, lookup.Err
 			}
-			if isMissing[index] = lookup.Err != nil || c.isExpiring(lookup); !isMissing[index] && lookup.Version.IsEvictable {
-				isMissing[index], evictable = true, append(evictable, index)
+			decided := c.decidePresence(lookup)
+			if isMissing[index] = decided != blobPresent; decided == blobAwaitsRefresh {
+				evictable = append(evictable, index)
 			}
 		}
 	}
@@ -91,11 +128,4 @@ func (c *Cache) lookUpBlobs(count int, getDigest func(index int) *remote.Digest)
 		}
 	}
 	return lookups, nil
-}
-
-// isExpiring reports whether a blob has less than assumedLifetime left, and less than half of its own. No hit extends a lifetime, but an upload restarts it.
-func (c *Cache) isExpiring(found *api.Lookup) bool {
-	service := c.request.GetService()
-	lifetime := service.FindLifetime(found.Name, false).Milliseconds
-	return lifetime > 0 && int64(service.GetClusterTime()-found.Version.WrittenAt) > lifetime-min(lifetime/2, assumedLifetime.Milliseconds())
 }

@@ -37,6 +37,8 @@ func (s *digestSet) addDigest(digest *remote.Digest) {
 type treeReader struct {
 	*Cache
 	byteCount int64
+	// requiresPresence ends the read with object.ErrNoSuchKey at a missing message. A later lookup could find it, and miss its files (R53).
+	requiresPresence bool
 }
 
 // readMessages calls visit with each blob of set that exists, in order, and also with those that visit adds.
@@ -50,14 +52,14 @@ func (r *treeReader) readMessages(set *digestSet, visit func(*Blob) error) error
 			}
 			blobs = append(blobs, Blob{Digest: digest})
 		}
-		if err := r.ReadBlobs(blobs); err != nil {
+		if err := r.readBlobs(blobs, r.requiresPresence); err != nil {
 			return err
 		}
 		for index := range blobs {
 			err := blobs[index].Err
 			if err == nil {
 				err = visit(&blobs[index])
-			} else if errors.Is(err, object.ErrNoSuchKey) {
+			} else if errors.Is(err, object.ErrNoSuchKey) && !r.requiresPresence {
 				continue
 			}
 			if err != nil {

@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"io"
 
-	remote "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"google.golang.org/genproto/googleapis/bytestream"
 
 	"tenure/internal/gateway/admission"
 	"tenure/internal/gateway/bazel"
-	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
 )
 
@@ -39,7 +37,7 @@ func (c *call) readStream() error {
 		return bazel.NewInvalidError("read_limit=%d is invalid: it cannot be negative, and must be 0 for a compressed blob", limit)
 	}
 	length := min(size-offset, cmp.Or(limit, size))
-	if size <= admission.SmallBodyBytes || length == 0 {
+	if size <= admission.SmallBodyBytes && (length > 0 || size == 0) {
 		return c.sendSmallBlob(name, offset, length)
 	}
 	return c.sendLargeBlob(name, offset, length)
@@ -47,12 +45,6 @@ func (c *call) readStream() error {
 
 func (c *call) sendSmallBlob(name resourceName, offset, length int64) error {
 	blobs := []bazel.Blob{{Digest: name.digest}}
-	if length == 0 {
-		if missing, err := c.cache.FindMissingBlobs([]*remote.Digest{name.digest}); err != nil || len(missing) > 0 {
-			return cmp.Or[error](err, object.ErrNoSuchKey)
-		}
-		return c.sendChunk(nil, name.isCompressed)
-	}
 	if err := c.cache.ReadBlobs(blobs); err != nil || blobs[0].Err != nil {
 		return cmp.Or(err, blobs[0].Err)
 	}
@@ -70,6 +62,9 @@ func (c *call) sendLargeBlob(name resourceName, offset, length int64) error {
 		return err
 	}
 	defer content.Close()
+	if length == 0 {
+		return c.sendChunk(nil, name.isCompressed)
+	}
 	chunk := buffer.Allocate(chunkBytes)
 	defer chunk.Release()
 	for c.resource.tag = tag; length > 0; length -= chunkBytes {

@@ -37,6 +37,8 @@ type memoryStore struct {
 	// lifetime applies to every object, all of which are written at time 0.
 	lifetime time.Duration
 	now      clustermap.ClusterTime
+	// lostSize is the size of the objects that are lost.
+	lostSize int64
 	// editLookup, if set, runs under mutex with the result of each lookup.
 	editLookup func(input object.LookupInput, version *object.Object) error
 }
@@ -61,6 +63,11 @@ func (m *memoryStore) GetClusterTime() (now clustermap.ClusterTime) {
 func (m *memoryStore) FindLifetime(object.Name, bool) (lifetime object.Lifetime) {
 	m.runLocked(func() { lifetime.Milliseconds = m.lifetime.Milliseconds() })
 	return lifetime
+}
+
+func (m *memoryStore) MayBeLost(version *object.Object) (isLost bool) {
+	m.runLocked(func() { isLost = version.Size > 0 && version.Size == m.lostSize })
+	return isLost
 }
 
 func (m *memoryStore) PutObject(input *object.PutInput) (object.WriteResult, error) {

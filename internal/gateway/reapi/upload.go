@@ -113,17 +113,9 @@ func (c *call) writeStream() error {
 	} else if size > object.MaxPutBytes {
 		return bazel.NewInvalidError("the blob has %d bytes; the limit is %d", size, int64(object.MaxPutBytes))
 	}
-	duplicateSize := size
+	// A duplicate is stored too, since no lookup shows that the stored copies are intact.
 	if source.limitBytes = size; name.isCompressed {
-		source.limitBytes, duplicateSize = getCompressedLimit(size), -1
-	}
-	// A lookup would only delay a blob that has arrived whole: its answer is the same either way.
-	if !source.isFinished || name.isCompressed {
-		if missing, err := c.cache.FindMissingBlobs([]*remote.Digest{name.digest}); err != nil {
-			return err
-		} else if len(missing) == 0 {
-			return c.sendMessage(&bytestream.WriteResponse{CommittedSize: duplicateSize})
-		}
+		source.limitBytes = getCompressedLimit(size)
 	}
 	storeBlob := c.storeSmallBlob
 	if size > admission.SmallBodyBytes {

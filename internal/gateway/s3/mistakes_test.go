@@ -13,6 +13,8 @@ import (
 
 func (*memoryStore) FindLifetime(object.Name, bool) object.Lifetime { return object.Lifetime{} }
 
+func (*memoryStore) MayBeLost(*object.Object) bool { return false }
+
 func (r reply) getMessage(t *testing.T) string {
 	var failure struct{ Message string }
 	require.NoError(t, xml.Unmarshal([]byte(r.body), &failure))

@@ -52,8 +52,8 @@ func lookUpCurrentVersion(r *request) error {
 }
 
 func answerLookup(r *request) error {
-	if bazel.MayChangeLookup(r.name.Key) {
-		r.call.version, r.call.err = bazel.ApplyRule(&r.api, r.name, r.call.version, r.call.err)
+	if isHead := string(r.method) == http.MethodHead; bazel.MayChangeLookup(r.name.Key, isHead) {
+		r.call.version, r.call.err = bazel.ApplyRule(&r.api, api.Lookup{Name: r.name, Version: r.call.version, Err: r.call.err}, isHead)
 	}
 	err := readCurrentVersion(r, r.download.initialBytes)
 	if err == nil || !errors.Is(err, object.ErrSuperseded) {

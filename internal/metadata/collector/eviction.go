@@ -39,6 +39,7 @@ type eviction struct {
 	// limits are those that the plan was made for.
 	limits                            clustermap.BucketLimits
 	cutoff, refreshBefore, markBefore clustermap.ClusterTime
+	evictableBefore                   clustermap.ClusterTime
 	// slots are the counts of objects that the plan was made from.
 	slots usage.Histogram
 }
@@ -110,6 +111,9 @@ func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucke
 	slots, limitBytes := counted.slots, history.disk.getLimit(&bucket.Limits)
 	totalBytes := slots.GetBytesSince(0)
 	required := slots.FindCutoff(max(limitBytes, totalBytes-totalBytes/evictionStepDivisor))
+	if planned.evictableBefore = slots.FindCutoff(limitBytes - limitBytes/evictionStepDivisor); !counted.isComplete {
+		planned.evictableBefore = max(planned.evictableBefore, bucket.Retention.EvictableBefore)
+	}
 	// Without growth or credit, no further refresh would start.
 	isIdle := counted.isComplete && history.recordSize(totalBytes, limitBytes) == 0 && history.creditBytes <= 0 && counted.refreshedBefore >= planned.refreshBefore
 	// The objects that are below the minimum age cannot be evicted, so they need no refresh.

@@ -138,10 +138,14 @@ func (c *retentionChange) applyChange(draft *clustermap.Draft) {
 			}
 		}
 		if bucket.Limits.CacheBytes == 0 {
-			next.RefreshBefore, next.MarkBefore, next.AbortBefore = 0, 0, 0
+			next.RefreshBefore, next.MarkBefore, next.AbortBefore, next.EvictableBefore = 0, 0, 0, 0
 		} else if planned, isPlanned := c.evictions[bucket.ID]; isPlanned && planned.limits == bucket.Limits && len(next.Groups) > 0 && next.Groups[0].Prefix == "" {
 			planned.raiseCutoff(&next, c.options.limitEviction(planned.cutoff, &draft.Map, &bucket.Limits))
 			next.RefreshBefore, next.MarkBefore = planned.refreshBefore, planned.markBefore
+			next.EvictableBefore = 0
+			if draft.ClusterVersion >= clustermap.EvictableBeforeVersion && (bucket.Limits.ExpireAfter > 0 || len(bucket.LifecycleRules) > 0) {
+				next.EvictableBefore = planned.evictableBefore
+			}
 		}
 		if !next.IsEqual(&bucket.Retention) {
 			bucket.Retention = next
