@@ -42,14 +42,20 @@ runs on a new disk returns to service when this command ends.`,
 		if *cancel {
 			return returnToService(c, name)
 		}
-		start, follow := startDrain, followDrain
+		var role config.Role
+		var err error
 		if *lost {
-			start, follow = declareLost, followLoss
+			err = declareLost(c)
+		} else {
+			role, err = startDrain(c)
 		}
-		if err := start(c); err != nil {
+		switch {
+		case err != nil:
 			return err
-		} else if *timeout > 0 {
-			return follow(c, *timeout)
+		case *timeout > 0 && *lost:
+			return followLoss(c, *timeout)
+		case *timeout > 0:
+			return followDrain(c, role, *timeout)
 		}
 		for _, name := range c.arguments {
 			c.printf("%s is draining. Run this command without --wait 0 to follow it.\n", name)
@@ -69,25 +75,24 @@ func findDrainedNode(status *admin.Status, name string) (*admin.NodeStatus, erro
 	return node, nil
 }
 
-// startDrain repeats its checks for as long as other drains start between them and its own.
-func startDrain(c adminContext) error {
+// startDrain returns the role of the drained server. It repeats its checks for as long as other drains start between them and its own.
+func startDrain(c adminContext) (config.Role, error) {
 	for status := c.ReadStatus(); ; {
-		err := startCheckedDrain(c, status)
-		if !errors.Is(err, controllerrpc.ErrDrainsChanged) {
-			return err
+		node, err := findDrainedNode(status, c.arguments[0])
+		if err != nil {
+			return "", err
+		}
+		if err = startCheckedDrain(c, status, node); !errors.Is(err, controllerrpc.ErrDrainsChanged) {
+			return node.Role, err
 		}
 		checkedNames := status.DrainedNames
 		if status = c.ReadStatus(); slices.Equal(status.DrainedNames, checkedNames) {
-			return err
+			return "", err
 		}
 	}
 }
 
-func startCheckedDrain(c adminContext, status *admin.Status) error {
-	node, err := findDrainedNode(status, c.arguments[0])
-	if err != nil {
-		return err
-	}
+func startCheckedDrain(c adminContext, status *admin.Status, node *admin.NodeStatus) error {
 	if node.Role == config.RoleBackend {
 		return c.SetBackendDrain(status, node.Name, true)
 	}
@@ -102,8 +107,8 @@ func startCheckedDrain(c adminContext, status *admin.Status) error {
 
 const drainedFormat = "%s is drained, and can be stopped and removed from the configuration.\n"
 
-func followDrain(c adminContext, timeout time.Duration) error {
-	_, err := pollStatus(c, timeout, func(status *admin.Status) (string, error) { return describeDrain(status, c.arguments[0]) })
+func followDrain(c adminContext, role config.Role, timeout time.Duration) error {
+	_, err := pollStatus(c, timeout, func(status *admin.Status) (string, error) { return describeDrain(status, c.arguments[0], role) })
 	if err == nil {
 		c.printf(drainedFormat, c.arguments[0])
 	}
@@ -137,7 +142,7 @@ func followLoss(c adminContext, timeout time.Duration) error {
 			if node := status.FindNode(name); node != nil && node.IsRunning() && node.Storage != nil && node.Storage.UnreadVolumeCount == 0 {
 				continue
 			}
-			if remaining, err := describeDrain(status, name); remaining != "" || err != nil {
+			if remaining, err := describeDrain(status, name, config.RoleStorage); remaining != "" || err != nil {
 				return remaining, err
 			}
 		}
@@ -180,10 +185,11 @@ func cancelDrain(c adminContext, name string) error {
 	return err
 }
 
-func describeDrain(status *admin.Status, name string) (string, error) {
+// describeDrain returns what remains of the drain, or "". It takes role from the start of the drain, since only the controller may know of the server.
+func describeDrain(status *admin.Status, name string, role config.Role) (string, error) {
 	node := status.FindNode(name)
 	switch {
-	case status.Controller == "" && !status.IsBackendServer(name): // Only the layout records the drain of a backend server.
+	case status.Controller == "" && role != config.RoleBackend: // Only the layout records the drain of a backend server.
 		return status.FormatProblems(), nil
 	case node == nil || node.State == admin.StateDrained:
 		return "", nil

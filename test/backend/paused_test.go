@@ -27,7 +27,10 @@ func TestPausedMetadataServerFindsAReplacedBackend(t *testing.T) {
 		require.NoError(t, process.Start())
 	}
 	for _, process := range added {
-		f.waitForStatus("the added server has joined", func(status *admin.Status) bool { return status.IsBackendServer(process.Name) })
+		f.waitForStatus("the added server has joined", func(status *admin.Status) bool {
+			reported := status.FindNode(process.Name).Backend
+			return reported != nil && reported.Layout != nil // A server reports only a layout that lists it.
+		})
 	}
 	for _, name := range []string{"backend-1", "backend-2", "backend-3"} {
 		f.runCommand("drain", name)

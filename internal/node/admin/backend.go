@@ -26,7 +26,7 @@ func (c *Client) probeLayout(s *snapshot) {
 			newest = status.Layout
 		}
 	}
-	if newest == nil {
+	if s.isLayoutUnknown = newest == nil; s.isLayoutUnknown {
 		return
 	}
 	loaded, err := placement.Load(newest)
@@ -62,17 +62,16 @@ func (s *Status) listSwitchingSources(layout *placement.Placement) (sets [][]*No
 	return sets
 }
 
-// IsBackendServer reports whether the backend's layout has a server with name.
-func (s *Status) IsBackendServer(name string) bool { return slices.Contains(s.backendNames, name) }
-
 func (n *NodeStatus) hasStaleLayout() bool { return n.Backend != nil && n.Backend.HasStaleLayout() }
 
-// markBackendStates must follow markDrains.
+// markBackendStates applies layout to the backend servers. It keeps the names of removed ones, which nodes of other roles may have taken.
 func (s *Status) markBackendStates(layout *placement.Placement) {
 	for index, server := range layout.Servers {
-		s.backendNames = append(s.backendNames, server.Name)
 		switch node, slotCount := s.FindNode(server.Name), layout.CountSlots(index); {
-		case node == nil:
+		case node == nil || node.Role != config.RoleBackend && slotCount == 0:
+		case node.Role != config.RoleBackend:
+			s.addProblem(KindNodeUnreachable, []string{node.Name}, "the backend server %s holds %s, and its name now belongs to a %s node; "+
+				"rename that node, or wait until the slots are refilled elsewhere", node.Name, formatCount(slotCount, "slot", "slots"), node.Role)
 		case slotCount == 0 && node.hasStaleLayout(): // It stays not ready.
 		case server.IsDrained && slotCount == 0:
 			node.State, node.Detail = StateDrained, ""
@@ -106,7 +105,19 @@ func (s *Status) addBackendProblems(layout *placement.Placement) {
 		s.addProblem(KindBackendMoving, names, "%d of %d backend slots have yet to move; a move needs its three new servers running, with free space%s", count, backendrpc.SlotCount, remedy)
 	} else if names := s.listNodeNames(func(node *NodeStatus) bool { return node.Backend != nil && node.Backend.HasUnrecordedLabels }); len(names) > 0 {
 		s.addProblem(KindBackendMoving, names, "the backend's layout has yet to record the new host or zone of %s, for which slots may move", formatNames(names))
+	} else if names := s.listReturnedServers(layout); len(names) > 0 {
+		s.addProblem(KindBackendMoving, names, "the backend's layout has yet to record the return of %s, for which slots may move", formatNames(names))
 	}
+}
+
+// listReturnedServers returns the backend servers that answer, and that the plan of the moves still omits as silent or down.
+func (s *Status) listReturnedServers(layout *placement.Placement) (names []string) {
+	for _, server := range layout.Servers {
+		if node := s.FindNode(server.Name); node != nil && node.Backend != nil && !server.IsDrained && server.Availability != backendrpc.AvailabilityUp {
+			names = append(names, server.Name)
+		}
+	}
+	return names
 }
 
 // listUnreachableTargets returns the servers that do not answer, and are in the target set of a slot that has yet to switch.

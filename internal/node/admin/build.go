@@ -36,6 +36,7 @@ func (s *snapshot) buildStatus() *Status {
 		status.addOwnership(s.controller)
 		status.addUnprotectedAnswers(s)
 		status.addStorage(s.controller)
+		status.markUnlistedServers()
 		status.markDrains(s.controller.DrainedNames)
 	}
 	status.markBackendStates(s.placement)
@@ -138,12 +139,6 @@ func (s *Status) addOwnership(controller *controllerrpc.Status) {
 			node.State, node.Detail = StateNotReady, "gateways cannot reach it, so it gets no shards"
 		}
 	}
-	for index := range s.Nodes {
-		// A sealed server that cannot read the map considers itself ready.
-		if node := &s.Nodes[index]; node.Role == config.RoleMetadata && node.State == StateReady && node.Metadata == nil {
-			node.State, node.Detail = StateNotReady, "the controller does not list it as a member"
-		}
-	}
 	for id, shard := range controller.Shards {
 		state := ShardServing
 		switch {
@@ -197,7 +192,17 @@ func (s *Status) addStorage(controller *controllerrpc.Status) {
 	}
 }
 
-// markDrains sets the state of the nodes that an operator has drained.
+// markUnlistedServers covers a server that has joined after the controller's answer, and a sealed one that cannot read the map. Both consider themselves ready.
+func (s *Status) markUnlistedServers() {
+	for index := range s.Nodes {
+		node := &s.Nodes[index]
+		if node.State == StateReady && (node.Role == config.RoleMetadata && node.Metadata == nil || node.Role == config.RoleStorage && node.Storage == nil) {
+			node.State, node.Detail = StateNotReady, "the controller does not list it as a member"
+		}
+	}
+}
+
+// markDrains sets the state of the metadata and storage servers that an operator has drained. A removed server's name stays in drainedNames.
 func (s *Status) markDrains(drainedNames []string) {
 	s.DrainedNames = drainedNames
 	for index := range s.Nodes {
@@ -206,7 +211,7 @@ func (s *Status) markDrains(drainedNames []string) {
 	for _, name := range drainedNames {
 		node := s.FindNode(name)
 		switch {
-		case node == nil:
+		case node == nil || node.Role != config.RoleMetadata && node.Role != config.RoleStorage:
 		case node.Metadata != nil && node.Metadata.ShardCount > 0:
 			node.State, node.Detail = StateDraining, formatCount(node.Metadata.ShardCount, "shard remains", "shards remain")
 		case node.Storage != nil && node.Storage.VolumeCount > 0:

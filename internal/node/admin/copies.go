@@ -95,7 +95,7 @@ func (s *Status) CountReducedVolumes(drained *NodeStatus) (count int) {
 }
 
 // addCopyCountProblems reports the volumes and buckets that have another number of copies than they should.
-func (s *Status) addCopyCountProblems() {
+func (s *Status) addCopyCountProblems(source *snapshot) {
 	if count := s.Volumes.MissingReplicaCount; count > 0 {
 		remedy := "repair adds the third"
 		if hostCount := s.countHosts(clustermap.MaxReplicaCount, (*NodeStatus).isWritableStorage); hostCount < clustermap.MaxReplicaCount {
@@ -103,6 +103,11 @@ func (s *Status) addCopyCountProblems() {
 		}
 		s.addProblem(KindCopiesMissing, nil, "%s two copies in place of three; %s", formatCount(count, "volume has", "volumes have"), remedy)
 	}
+	s.addConversionProblem(source)
+}
+
+// addConversionProblem regards a conversion as finished only if complete, current counts show that.
+func (s *Status) addConversionProblem(source *snapshot) {
 	var descriptions []string
 	converting := slices.DeleteFunc(slices.Clone(s.Buckets), func(bucket BucketStatus) bool { return bucket.UnconvertedBytes == 0 })
 	for _, bucket := range converting[:min(len(converting), MaxSummaryRows)] {
@@ -111,7 +116,26 @@ func (s *Status) addCopyCountProblems() {
 	if len(converting) > 0 {
 		s.addProblem(KindBucketsConverting, nil, "%s to another number of copies: %s",
 			formatCount(len(converting), "bucket is being converted", "buckets are being converted"), strings.Join(descriptions, "; "))
+	} else if names := source.listUncountedConversions(); len(names) > 0 {
+		s.addProblem(KindBucketsConverting, nil, "the conversion of %s to another number of copies may be unfinished: not every shard has been counted yet",
+			formatNames(names))
 	}
+}
+
+// listUncountedConversions names the buckets whose copy count has ever changed, and whose usage is missing, incomplete or from before the change.
+func (s *snapshot) listUncountedConversions() (names []string) {
+	countedCopies := map[clustermap.BucketID]int{}
+	if s.usage != nil && s.usage.IsComplete {
+		for _, bucket := range s.usage.Buckets {
+			countedCopies[bucket.ID] = bucket.Limits.GetCopyCount()
+		}
+	}
+	for index := range s.current.Buckets {
+		if bucket := &s.current.Buckets[index]; bucket.CopiesChangedAt != 0 && countedCopies[bucket.ID] != bucket.Limits.GetCopyCount() {
+			names = append(names, bucket.Name)
+		}
+	}
+	return names
 }
 
 // FormatCopies returns the copy count, and the share of the bytes that have it unless all do, such as "3 (42% done)".

@@ -335,7 +335,7 @@ func (s *Status) addRedundancyProblems(source *snapshot) {
 				formatCount(count, "volume lacks", "volumes lack"), volumes.SingleCopyCount)
 		}
 	}
-	s.addCopyCountProblems()
+	s.addCopyCountProblems(source)
 	if volumes.SharedHostCount > 0 {
 		_, names := s.selectVolumes(source.current, func(servers []*NodeStatus) bool {
 			hosts := map[string]bool{}

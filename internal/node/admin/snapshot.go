@@ -32,10 +32,14 @@ const (
 
 // snapshot holds the answers from which a Status is derived.
 type snapshot struct {
-	settings  *config.Config
-	placement *placement.Placement
+	settings *config.Config
+	// placement is only that of the configuration if isLayoutUnknown is set.
+	placement       *placement.Placement
+	isLayoutUnknown bool
 	// current is nil if the map is unknown. The controller is found through it, so it is set if controller is.
 	current *clustermap.Map
+	// isMapStale is set if current is older than the controller's answer.
+	isMapStale bool
 	// controller is nil if controllerErr is set.
 	controller    *controllerrpc.Status
 	controllerErr error
@@ -68,7 +72,8 @@ func (c *Client) readStatus(probesDisks bool) *Status {
 	s.controller, s.controllerErr = c.readControllerStatus()
 	if s.current = c.Watcher.GetMap(); s.controller != nil {
 		s.current = c.Watcher.WaitForVersion(s.controller.MapVersion, mapTimeout)
-		s.usage, _ = collector.ReadUsage(c.Endpoint, c.Watcher, usageCallTimeout) // The status is complete without it.
+		s.isMapStale = s.current.Version < s.controller.MapVersion
+		s.usage, _ = collector.ReadUsage(c.Endpoint, c.Watcher, usageCallTimeout) // addConversionProblem covers a failure.
 	}
 	s.addUnconfiguredNodes(c.Roster.ReadList().Entries)
 	// The probes come last, so that advice to stop a node accounts for failures that the controller has not noticed yet.

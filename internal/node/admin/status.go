@@ -66,8 +66,6 @@ type Status struct {
 
 	// nodeIndexes is set while the Status is built, which looks up every node several times.
 	nodeIndexes map[string]int
-	// backendNames lists the servers of the backend's layout, including those that were removed.
-	backendNames []string
 	// listedVolumes is empty if the cluster map could not be read.
 	listedVolumes clustermap.VolumeList
 	stopAdvisor   *stopAdvisor

@@ -150,6 +150,9 @@ func (a *stopAdvisor) findBackendRisk(stopped stopSet) string {
 			}
 		}
 	}
+	if a.source.isLayoutUnknown {
+		return "no backend server reports the layout, so the effect is unknown"
+	}
 	return ""
 }
 
@@ -202,6 +205,9 @@ func (a *stopAdvisor) findStorageRisk(stopped stopSet) string {
 		if node.isWritableStorage() && a.status.countHosts(2, remainsWritable) < 2 {
 			return "writes need storage servers with free space on two other hosts"
 		}
+	}
+	if a.source.isMapStale && stopped.hasRole(config.RoleStorage) {
+		return "the latest cluster map could not be read, so the effect is unknown"
 	}
 	return ""
 }
