@@ -27,8 +27,9 @@ type VisitFunc func(entry *metadatarpc.Entry) error
 type Evacuation struct {
 	ShardStatus
 	Volumes []clustermap.VolumeID // Sorted.
-	// MapVersion is that of the map which has selected Volumes.
+	// MapVersion and MapTime are those of the map which has selected Volumes.
 	MapVersion clustermap.Version
+	MapTime    clustermap.ClusterTime
 }
 
 // keyRange is the index keys from lower up to but excluding upper.
@@ -126,7 +127,7 @@ func (s *Server) scanVolumes(
 	}
 	defer view.snapshot.Close()
 	slices.Sort(volumes)
-	result := Evacuation{view.status, slices.Compact(volumes), view.clusterMap.Version}
+	result := Evacuation{view.status, slices.Compact(volumes), view.clusterMap.Version, view.clusterMap.ClusterTime}
 	var footprint usage.Footprint
 	return result, scanRanges(view.snapshot, ranges, pause, func(indexKey, value []byte) error {
 		err := readFootprint(&footprint, indexKey, value)

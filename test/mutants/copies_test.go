@@ -14,5 +14,14 @@ func init() {
 		newMutant(39, "a volume is demoted with the pointers of a bucket of three copies", "metadata/collector/reporter.go",
 			"== clustermap.MaxReplicaCount", "> clustermap.MaxReplicaCount").
 			setTest("internal/simulation", "TestDemotionLeavesEveryCopyOfANeighbor"),
+		newMutant(39, "a row that counts no bytes needs no third copy", "metadata/conversion.go",
+			" && current.GetCopyCount(bucket) == clustermap.MinReplicaCount", "").
+			setTest("internal/simulation", "TestThirdCopyDoesNotDependOnTheCountOfLiveBytes"),
+		newMutant(22, "a conversion removes rows although their bucket had two copies during the scan", "metadata/conversion.go",
+			"current.GetCopiesChangedAt() > done.MapVersion", "false").
+			setTest("internal/simulation", "TestScanProvesNothingAfterAChangeOfTheCopyCount"),
+		newMutant(22, "a conversion removes the rows of a bucket with two copies", "metadata/conversion.go",
+			"current.GetCopyCount(group.Key.Bucket) == clustermap.MaxReplicaCount", "true").
+			setTest("internal/simulation", "TestPointerThatFollowsTheScanOfAConversionStaysCounted"),
 	)
 }

@@ -87,7 +87,7 @@ func (p *bucketPlanner) getUsage() *Usage {
 		return &Usage{}
 	}
 	reports, isComplete := p.selectReports(current)
-	total := &Usage{IsComplete: isComplete, Buckets: make([]BucketUsage, len(current.Buckets))}
+	total := &Usage{IsComplete: isComplete && !p.precedeCopiesChange(current, reports), Buckets: make([]BucketUsage, len(current.Buckets))}
 	for index := range current.Buckets {
 		bucket, oldestWrite := &current.Buckets[index], usage.Undated
 		sum := BucketUsage{ID: bucket.ID, Name: bucket.Name, Limits: bucket.Limits, EvictedCount: bucket.Retention.EvictedCount, EvictedBytes: bucket.Retention.EvictedBytes}
@@ -98,7 +98,7 @@ func (p *bucketPlanner) getUsage() *Usage {
 				if share.CopyCount == bucket.Limits.GetCopyCount() {
 					sum.UnconvertedBytes += share.UnconvertedBytes
 				} else {
-					sum.UnconvertedBytes += share.ObjectBytes + share.UploadBytes
+					sum.UnconvertedBytes, total.IsComplete = sum.UnconvertedBytes+share.ObjectBytes+share.UploadBytes, false
 				}
 			}
 		}
@@ -106,6 +106,15 @@ func (p *bucketPlanner) getUsage() *Usage {
 		total.Buckets[index] = sum
 	}
 	return total
+}
+
+// precedeCopiesChange reports whether one of reports was counted before the last change of a copy count.
+// Owners of cluster version 12 send a version that may stay below that change, so only their bucketShare.CopyCount shows it.
+func (p *bucketPlanner) precedeCopiesChange(current *clustermap.Map, reports []*bucketReport) bool {
+	changedAt := current.GetCopiesChangedAt()
+	return p.Endpoint.GetClusterVersion().IsActive(13) && slices.ContainsFunc(reports, func(report *bucketReport) bool {
+		return slices.ContainsFunc(report.Shards, func(shard reportedShard) bool { return shard.MapVersion < changedAt })
+	})
 }
 
 func (r *bucketReport) findBucket(id clustermap.BucketID) *bucketShare {

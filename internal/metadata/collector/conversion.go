@@ -33,7 +33,9 @@ func planConversion(current *clustermap.Map, volumes []*clustermap.Volume, count
 	}
 	for _, volume := range volumes {
 		counted, hasThreeCopies := counts.volumes[volume.ID], volume.Class.GetCopyCount() == clustermap.MaxReplicaCount
-		switch isMajority := 2*counted.MisplacedBytes > counted.LiveBytes; {
+		// Rows that count nothing need only a scan, for which neither a copy of the volume nor free space is warranted.
+		isNominal := !hasThreeCopies && counted.MisplacedBytes < minRelocationCostBytes
+		switch isMajority := 2*counted.MisplacedBytes > counted.LiveBytes && !isNominal; {
 		case volume.State == clustermap.VolumeCondemned || counts.mapVersion < volume.ChangedAt:
 		case volume.Demoting && !counted.NeedsThreeCopies:
 			result.demoted = append(result.demoted, volume.ID)
@@ -48,7 +50,7 @@ func planConversion(current *clustermap.Map, volumes []*clustermap.Volume, count
 			result.isBlocked[volume.ID] = true
 		case isMajority:
 			result.promoted = append(result.promoted, volume.ID)
-		case limitBytes > 0:
+		case limitBytes > 0 || isNominal:
 			result.mixed, limitBytes = append(result.mixed, volume.ID), limitBytes-counted.MisplacedBytes
 		}
 	}
@@ -109,9 +111,8 @@ func (r *reporter) countUnconverted(shard *metadata.ShardUsage, copiesChangedAt 
 		copyCount, cutoff := shard.Map.GetCopyCount(group.Key.Bucket), group.Key.GetCutoff(shard.Map)
 		for _, row := range group.Volumes {
 			volume := shard.Map.FindVolume(row.ID)
-			if row.LiveBytes > 0 && row.Newest >= cutoff && volume != nil && !volume.Lost &&
-				(len(volume.Replicas) != copyCount || volume.GetAcceptedCopyCount() != copyCount) {
-				byteCounts[group.Key.Bucket] += row.LiveBytes
+			if row.Newest >= cutoff && volume != nil && !volume.Lost && (len(volume.Replicas) != copyCount || volume.GetAcceptedCopyCount() != copyCount) {
+				byteCounts[group.Key.Bucket] += max(row.LiveBytes, metadata.CountMisplacedBytes(shard.Map, group.Key.Bucket, row))
 			}
 		}
 	}

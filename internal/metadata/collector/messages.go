@@ -163,7 +163,7 @@ type bucketReply struct {
 // Usage describes every bucket, as of about a second ago.
 type Usage struct {
 	Buckets []BucketUsage // Sorted by ID.
-	// IsComplete is clear while some shard is being moved or counted, and is missing from Buckets.
+	// IsComplete is clear while some shard is being moved or counted, and is missing from Buckets, or was last counted before a change of a copy count.
 	IsComplete bool
 }
 

@@ -84,9 +84,7 @@ func (r *reporter) countVolumes() (report *usageReport, volumes []volumeUsage, e
 			needsThreeCopies := shard.Map.GetCopyCount(group.Key.Bucket) == clustermap.MaxReplicaCount
 			for _, row := range group.Volumes {
 				counted := volumeUsage{ID: row.ID, LiveBytes: row.LiveBytes, ScanEntryCount: entryCount, Lifetime: lifetime, NeedsThreeCopies: needsThreeCopies}
-				if row.LiveBytes != 0 && shard.Map.IsMisplaced(group.Key.Bucket, row.ID) {
-					counted.MisplacedBytes = max(row.LiveBytes, 1) // A negative count may hide pointers.
-				}
+				counted.MisplacedBytes = metadata.CountMisplacedBytes(shard.Map, group.Key.Bucket, row)
 				rows = append(rows, counted)
 			}
 			volumes = addUsages(volumes, rows)
@@ -118,7 +116,7 @@ func (r *reporter) reportBuckets() {
 	start, report, buckets := runtime.Now(), &bucketReport{Server: r.Name}, map[clustermap.BucketID]*bucketShare{}
 	copiesChangedAt := current.GetCopiesChangedAt()
 	r.Owner.ReadBucketUsage(func(shard *metadata.ShardUsage) {
-		report.Shards = append(report.Shards, reportedShard{ID: shard.ID, Epoch: shard.Epoch, MapVersion: shard.CountedVersion})
+		report.Shards = append(report.Shards, reportedShard{ID: shard.ID, Epoch: shard.Epoch, MapVersion: current.Version})
 		for index := range shard.Table.Groups {
 			group := &shard.Table.Groups[index]
 			if bucket := shard.Map.FindBucket(group.Key.Bucket); bucket != nil {
