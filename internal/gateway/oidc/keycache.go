@@ -2,6 +2,7 @@ package oidc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -32,9 +33,9 @@ type keyCache struct {
 	fetchDone chan struct{}
 }
 
-// findKeys returns the keys with keyID, or all keys if that is empty. It waits for the issuer if it knows none, or if they are due for a refresh
-// and the issuer has answered last time. So a token with an unknown key ID delays no other, and a failed issuer delays only the first after each success.
-func (c *keyCache) findKeys(keyID string) ([]publicKey, error) {
+// findKeys returns the keys with keyID, or all keys if that is empty, apart from those in excluded. It waits for the issuer if it knows none, or if
+// they are due for a refresh, unless that has failed within keyRefreshAge. So neither a token with an unknown key nor a failed issuer delays a series of others.
+func (c *keyCache) findKeys(keyID string, excluded ...publicKey) ([]publicKey, error) {
 	calledAt := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -42,7 +43,11 @@ func (c *keyCache) findKeys(keyID string) ([]publicKey, error) {
 		var found []publicKey
 		age := calledAt.Sub(c.keysAt)
 		if age < maxKeyAge {
-			found = selectKeys(c.keys, keyID)
+			found = slices.DeleteFunc(selectKeys(c.keys, keyID), func(key publicKey) bool {
+				return slices.ContainsFunc(excluded, func(other publicKey) bool {
+					return other.thumbprint == key.thumbprint && other.Algorithm == key.Algorithm
+				})
+			})
 		}
 		// A fetch that began before the call may precede the publication of the token's key.
 		isCurrent := !c.attemptedAt.Before(calledAt)
@@ -53,7 +58,7 @@ func (c *keyCache) findKeys(keyID string) ([]publicKey, error) {
 			return nil, fmt.Errorf("%w: %w", ErrIssuerUnavailable, c.lastErr)
 		}
 		done := c.startFetch()
-		if len(found) > 0 && c.lastErr != nil {
+		if len(found) > 0 && c.lastErr != nil && calledAt.Sub(c.attemptedAt) < keyRefreshAge {
 			return found, nil
 		}
 		c.mutex.Unlock()
@@ -82,6 +87,12 @@ func (c *keyCache) fetchKeys() {
 	keys, err := c.discover(ctx, c.issuer)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if errors.Is(err, errNoUsableKey) {
+		if len(c.keys) > 0 || c.keysAt.IsZero() {
+			c.logger.Warn("a role's issuer publishes no usable key", "issuer", c.issuer, "error", err)
+		}
+		err = nil
+	}
 	if err == nil {
 		c.keys, c.keysAt = keys, startedAt
 	} else if c.lastErr == nil {

@@ -68,14 +68,18 @@ func TestNewKeyIsFoundAtOnceAndAWithdrawnOneEnds(t *testing.T) {
 	})
 }
 
-func TestStalledIssuerDelaysKnownKeysOnlyOnce(t *testing.T) {
+func TestStalledIssuerDelaysKnownKeysOnlyOnceInARefreshAge(t *testing.T) {
 	runCacheFixture(t, func(f *cacheFixture) {
 		f.publishKey("")
 		time.Sleep(keyRefreshAge)
 		f.requireLookup("first", 1, nil, fetchTimeout)
 		for range 23 {
-			time.Sleep(time.Hour)
-			f.requireLookup("first", 1, nil, 0)
+			time.Sleep(time.Hour - 10*time.Minute)
+			f.requireLookup("first", 1, nil, fetchTimeout)
+			for range 10 {
+				time.Sleep(time.Minute)
+				f.requireLookup("first", 1, nil, 0)
+			}
 			f.requireLookup("unknown", 0, ErrIssuerUnavailable, 2*fetchTimeout)
 		}
 		time.Sleep(time.Hour)

@@ -8,6 +8,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"strings"
 
 	"github.com/go-jose/go-jose/v4"
 
@@ -26,8 +28,18 @@ type publicKey struct {
 	thumbprint string
 }
 
+// errNoUsableKey is the error for a set that is well-formed, and so withdraws every earlier key.
+var errNoUsableKey = errors.New("it has no usable key")
+
 // parseKey refuses a key that is private, symmetric, weak, or not for signatures.
 func parseKey(text []byte) (key publicKey, err error) {
+	var members map[string]json.RawMessage
+	if err := json.Unmarshal(text, &members); err != nil {
+		return key, err
+	}
+	// No verification reads the members about certificates, which some issuers encode wrongly.
+	maps.DeleteFunc(members, func(name string, _ json.RawMessage) bool { return strings.HasPrefix(name, "x5") })
+	text, _ = json.Marshal(members) // Decoded JSON always encodes.
 	if err := key.UnmarshalJSON(text); err != nil {
 		return key, err
 	}
@@ -50,17 +62,21 @@ func parseKey(text []byte) (key publicKey, err error) {
 // parseKeySet returns the usable keys of a JSON Web Key Set, or an error if it has none. RFC 7517 asks a reader to ignore the others.
 func parseKeySet(text []byte) (keys []publicKey, err error) {
 	var set struct {
-		Keys []json.RawMessage `json:"keys"`
+		Keys json.RawMessage `json:"keys"`
 	}
 	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &set); err != nil {
 		return nil, fmt.Errorf("it is not a JSON Web Key Set in UTF-8: %w", err)
 	}
-	cause := errors.New(`it has no key in its member "keys"`)
-	for index, encoded := range set.Keys {
+	var elements []json.RawMessage
+	if json.Unmarshal(set.Keys, &elements) != nil {
+		return nil, errors.New(`it has no key, since it lacks an array "keys"`)
+	}
+	cause := fmt.Errorf(`%w: its array "keys" has no key`, errNoUsableKey)
+	for index, encoded := range elements {
 		if key, err := parseKey(encoded); err == nil {
 			keys = append(keys, key)
 		} else {
-			cause = fmt.Errorf("it has no usable key; key %d: %w", index+1, err)
+			cause = fmt.Errorf("%w; key %d: %w", errNoUsableKey, index+1, err)
 		}
 	}
 	if len(keys) == 0 {

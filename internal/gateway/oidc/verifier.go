@@ -24,6 +24,8 @@ var (
 	ErrIssuerUnavailable = errors.New("the keys of the issuer cannot be read")
 )
 
+var errUnknownSigner = fmt.Errorf("%w: no key of the issuer has made its signature", ErrInvalidToken)
+
 const (
 	// maxClockSkew is how far the clock of an issuer may be ahead.
 	maxClockSkew = time.Minute
@@ -55,11 +57,24 @@ func (v *Verifier) Verify(token string, role *clustermap.Role, now time.Time) (c
 	if v.runInSlot(func() { signed, err = parseToken(token, role, now) }); err != nil {
 		return nil, err
 	}
-	keys, err := v.findKeys(role, signed.Signatures[0].Protected.KeyID)
-	if err == nil {
-		v.runInSlot(func() { claims, err = verifySignature(signed, keys) })
+	keyID := signed.Signatures[0].Protected.KeyID
+	keys, err := v.findKeys(role, keyID)
+	if err != nil {
+		return nil, err
+	}
+	v.runInSlot(func() { claims, err = verifySignature(signed, keys) })
+	// An issuer may replace a key without a new key ID. If it does not answer, the token stays invalid.
+	if errors.Is(err, errUnknownSigner) && len(keys) > 0 && len(role.IssuerKeys) == 0 {
+		if newKeys, _ := v.getCache(role.Issuer).findKeys(keyID, keys...); len(newKeys) > 0 {
+			v.runInSlot(func() { claims, err = verifySignature(signed, newKeys) })
+		}
 	}
 	return claims, err
+}
+
+func (v *Verifier) getCache(issuer string) *keyCache {
+	cache, _ := v.caches.LoadOrStore(issuer, &keyCache{issuer: issuer, discover: discoverKeys, logger: v.logger})
+	return cache.(*keyCache)
 }
 
 func (v *Verifier) runInSlot(compute func()) {
@@ -96,8 +111,7 @@ func formatTime(moment time.Time) string { return moment.UTC().Format(time.RFC33
 
 func (v *Verifier) findKeys(role *clustermap.Role, keyID string) (keys []publicKey, err error) {
 	if len(role.IssuerKeys) == 0 {
-		cache, _ := v.caches.LoadOrStore(role.Issuer, &keyCache{issuer: role.Issuer, discover: discoverKeys, logger: v.logger})
-		return cache.(*keyCache).findKeys(keyID)
+		return v.getCache(role.Issuer).findKeys(keyID)
 	}
 	v.runInSlot(func() {
 		for _, stored := range role.IssuerKeys {
@@ -125,5 +139,5 @@ func verifySignature(signed *jose.JSONWebSignature, keys []publicKey) (clusterma
 		}
 		return append(claims, clustermap.Claim{Name: clustermap.ThumbprintClaim, Value: key.thumbprint}), nil
 	}
-	return nil, fmt.Errorf("%w: no key of the issuer has made its signature, whose key ID is %.100q", ErrInvalidToken, header.KeyID)
+	return nil, fmt.Errorf("%w, whose key ID is %.100q", errUnknownSigner, header.KeyID)
 }

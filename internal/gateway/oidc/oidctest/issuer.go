@@ -30,6 +30,8 @@ type Issuer struct {
 	RequestCount atomic.Int64
 	// IsStalled makes each later request wait until its client gives up.
 	IsStalled atomic.Bool
+	// KeySet, if set, is published in place of the issuer's key.
+	KeySet atomic.Pointer[string]
 
 	t     testing.TB
 	mutex sync.Mutex
@@ -54,6 +56,8 @@ func (i *Issuer) serveDocument(response http.ResponseWriter, request *http.Reque
 		<-request.Context().Done()
 	case request.URL.Path == "/.well-known/openid-configuration":
 		_ = json.NewEncoder(response).Encode(map[string]string{"issuer": "http://" + request.Host, "jwks_uri": "http://" + request.Host + "/keys"})
+	case request.URL.Path == "/keys" && i.KeySet.Load() != nil:
+		_, _ = response.Write([]byte(*i.KeySet.Load()))
 	case request.URL.Path == "/keys":
 		_, _ = response.Write(i.EncodeKeySet())
 	default:
@@ -118,7 +122,7 @@ func NewGitHubClaims(pullRequest, runID string) Claims {
 		"sub": "repo:example/app:ref:refs/heads/main", "ref": "refs/heads/main", "ref_type": "branch", "event_name": "push", "repository": "example/app",
 		"repository_id": "74", "repository_owner": "example", "repository_owner_id": "65", "run_id": runID, "run_number": "10", "run_attempt": "1",
 		"workflow": "Build and test", "job_workflow_ref": "example/app/.github/workflows/build.yml@refs/heads/main", "head_ref": "",
-		"runner_environment": "self-hosted",
+		"runner_environment": "self-hosted", "check_run_id": runID + "01",
 	}
 	if pullRequest != "" {
 		maps.Copy(claims, Claims{"sub": "repo:example/app:pull_request", "ref": "refs/pull/" + pullRequest + "/merge", "event_name": "pull_request"})
