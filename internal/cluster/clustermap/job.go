@@ -87,6 +87,8 @@ func (r *Role) AdmitJob(token Claims) (Job, error) {
 		value, _ := token.FindValue(name)
 		if value == "" {
 			return "", fmt.Errorf("the token has no claim %q, with which the role names a job", name)
+		} else if err := checkClaimEncoding(name, value); err != nil {
+			return "", err
 		}
 		nameItems = append(nameItems, encodeClaimValue(value))
 	}

@@ -33,6 +33,8 @@ func TestRoleAdmitsOnlyTheTokensThatSatisfyIt(t *testing.T) {
 	for override, cause := range map[string]string{
 		"sub=repo:org/app:ref:main2": "subject", "sub=inexact": "subject", "event=pull_request": `value "pull_request"`, "run=": `no claim "run"`,
 		"ref=": "empty", "ref=..": "dots", "ref=a~b": "tilde", "ref=a\nb": "control", "run=" + strings.Repeat("1", MaxJobNameBytes): "limits",
+		// A JSON decoder gives that character for every invalid byte (bug 1363).
+		"ref=caf\ufffd": "UTF-8", "run=caf\ufffd": "UTF-8", "sub=repo:org/caf\ufffd:ref:main": "UTF-8",
 	} {
 		token, replacement := append(Claims{}, valid...), newToken(override)[0]
 		for index := range token {

@@ -59,11 +59,22 @@ func expandScope(template string, claims Claims) (prefix string, used Claims, er
 		if !found {
 			return "", nil, fmt.Errorf("the token has no claim %q with a single value, which a scope of the role needs", name)
 		}
-		if strings.Trim(value, ".") == "" || strings.Contains(value, "~") || strings.ContainsFunc(value, unicode.IsControl) || !utf8.ValidString(value) {
+		if err := checkClaimEncoding(name, value); err != nil {
+			return "", nil, err
+		}
+		if strings.Trim(value, ".") == "" || strings.Contains(value, "~") || strings.ContainsFunc(value, unicode.IsControl) {
 			return "", nil, fmt.Errorf("the value %.300q of the claim %q cannot be part of a scope: it is empty, has only dots, or has a tilde or a control character",
 				value, name)
 		}
 		prefix, used = prefix+strings.ReplaceAll(value, "/", "~"), append(used, Claim{Name: name, Value: value})
 	}
 	return prefix, used, nil
+}
+
+// checkClaimEncoding refuses a value that may stand for several, since JSON codecs replace each invalid byte by U+FFFD.
+func checkClaimEncoding(name, value string) error {
+	if strings.ContainsRune(value, utf8.RuneError) {
+		return fmt.Errorf("the value %.300q of the claim %q is not valid UTF-8, or has the replacement character U+FFFD", value, name)
+	}
+	return nil
 }
