@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -32,11 +33,11 @@ func addPartialPrefixFlag(command *cobra.Command) func(scope string) (bucket, pr
 	}
 }
 
-// changeScope calls change with the scope in the first argument. entryName and commandName describe the entry in errors.
+// changeScope calls change with the scope in the first argument, and prints what it has changed. entryName and commandName describe the entry in errors.
 func changeScope(c adminContext, entryName, commandName string, change func(bucket, prefix string) error) error {
 	bucket, prefix, err := parseScope(c.arguments[0])
 	if err == nil {
-		err = change(bucket, prefix)
+		err = describeBucket(bucket).reportChange(c, func(*clustermap.Map) error { return change(bucket, prefix) })
 	}
 	switch {
 	case errors.Is(err, object.ErrNoSuchBucket):
@@ -67,6 +68,7 @@ func newRuleCommand() *cobra.Command {
 		Use:   "set BUCKET[/PREFIX] create-only|content-addressed|bazel-cache|conditional-only|patch-or-conditional",
 		Short: "Restrict writes to the keys with a prefix", Args: requireArguments(2),
 		Long: `Restrict writes to the keys with a prefix. Every owner enforces the rule when the command returns.
+A prefix has one rule, so replacing it by one that allows more needs a confirmation or --yes. The rules of nested prefixes all apply.
 
 create-only           an object never changes; only an administrator, expiry or eviction deletes it
 content-addressed     the same, and the last segment of a key must be the SHA-256 of its bytes
@@ -74,7 +76,9 @@ bazel-cache           each cas/ is content-addressed, and a hit in ac/ needs and
 conditional-only      every write and delete needs If-Match: ETAG or If-None-Match: *
 patch-or-conditional  the same, but a patch needs no condition`,
 	}
-	return newCommandGroup("rule", "Manage write rules", bindAdminAction(set, setWriteRule),
+	confirmRemoval := addConfirmationFlag(set)
+	set.Flags().Lookup("yes").Usage = "replace the prefix's rule without asking"
+	return newCommandGroup("rule", "Manage write rules", bindAdminAction(set, func(c adminContext) error { return setWriteRule(c, confirmRemoval) }),
 		bindAdminAction(&cobra.Command{Use: "check BUCKET[/PREFIX]", Short: "List the objects whose keys do not end with their SHA-256", Args: requireArguments(1)},
 			checkBlobs),
 		bindAdminAction(&cobra.Command{Use: "delete BUCKET[/PREFIX]", Short: "Remove the rule of a prefix", Args: requireArguments(1)},
@@ -87,14 +91,29 @@ patch-or-conditional  the same, but a patch needs no condition`,
 			})))
 }
 
-func setWriteRule(c adminContext) error {
+func setWriteRule(c adminContext, confirmRemoval func(adminContext, string) error) error {
 	kind := clustermap.ParseWriteRuleKind(c.arguments[1])
 	if !kind.IsValid() {
 		return fmt.Errorf("rule %q is invalid; use create-only, content-addressed, bazel-cache, conditional-only or patch-or-conditional", c.arguments[1])
 	}
 	return changeScope(c, "rule", "rule", func(bucket, prefix string) error {
+		for _, rule := range cmp.Or(c.Watcher.GetMap().FindBucketByName(bucket), &clustermap.Bucket{}).WriteRules {
+			if rule.Prefix != prefix || isRuleIncluded(rule.Kind, kind) {
+				continue
+			}
+			const removal = "A prefix has one rule, so %s for %q replaces its rule %s, and allows what that forbids. To keep both, use a longer prefix."
+			if err := confirmRemoval(c, fmt.Sprintf(removal, kind, c.arguments[0], rule.Kind)); err != nil {
+				return err
+			}
+		}
 		return c.ControllerClient.SetWriteRule(object.Caller{}, bucket, clustermap.WriteRule{Prefix: prefix, Kind: kind})
 	})
+}
+
+// isRuleIncluded reports whether next forbids everything that previous does.
+func isRuleIncluded(previous, next clustermap.WriteRuleKind) bool {
+	return previous == next || previous == clustermap.RuleCreateOnly && next == clustermap.RuleContentAddressed ||
+		previous == clustermap.RulePatchOrConditional && next == clustermap.RuleConditionalOnly
 }
 
 func checkBlobs(c adminContext) error {

@@ -77,7 +77,7 @@ So in a bucket that holds objects, setting or lowering them, or lowering --cache
 		if err != nil {
 			return err
 		}
-		return c.ControllerClient.SetBucketLimits(name, change)
+		return describeBucket(name).reportChange(c, func(*clustermap.Map) error { return c.ControllerClient.SetBucketLimits(name, change) })
 	})
 }
 

@@ -23,7 +23,9 @@ func newJobRoleCommand() *cobra.Command {
 		newRoleListCommand(),
 		bindAdminAction(&cobra.Command{Use: "delete NAME", Short: "Delete a role, and revoke the credentials of its jobs", Args: requireArguments(1)},
 			func(c adminContext) error {
-				return explainRoleError(c.arguments[0], c.ControllerClient.DeleteRole(c.arguments[0]))
+				return describeRole(c.arguments[0]).reportChange(c, func(*clustermap.Map) error {
+					return explainRoleError(c.arguments[0], c.ControllerClient.DeleteRole(c.arguments[0]))
+				})
 			}))
 }
 
@@ -34,7 +36,7 @@ func newRoleCreateCommand() *cobra.Command {
 
 In a pattern, '*' matches any text. In a scope, '${CLAIM}/' stands for that claim of the job's token, with '~' for each '/'.`,
 		Example: `  tenure role create pull-requests --issuer https://token.actions.githubusercontent.com --audience tenure \
-    --subject 'repo:example/app:pull_request' --job-claim run_id --read cache/main/ --write 'cache/pr/${ref}/'`,
+    --subject 'repo:example/app:pull_request' --job-claim check_run_id --read cache/main/ --write 'cache/pr/${ref}/'`,
 	}
 	getChange := addRoleFlags(command)
 	for _, name := range []string{"issuer", "audience", "subject"} {
@@ -64,9 +66,11 @@ func newRoleUpdateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "update NAME", Short: "Replace some settings of a role, also for the jobs that are running", Args: requireArguments(1),
 		Long: `Replace some settings of a role, also for the jobs that are running. A flag replaces all earlier values of that flag, and
---read or --write replaces all scopes. An empty --claim, --job-claim or --jwks-file removes that setting.`,
+--read or --write replaces all scopes. An empty --claim or --jwks-file removes that setting. Otherwise, omitting a claim that the
+role has a condition on needs a confirmation or --yes. --job-claim cannot change, since the request IDs of running jobs depend on it.`,
 	}
-	getChange := addRoleFlags(command)
+	getChange, confirmRemoval := addRoleFlags(command), addConfirmationFlag(command)
+	command.Flags().Lookup("yes").Usage = "remove the conditions that --claim omits without asking"
 	return bindAdminAction(command, func(c adminContext) error {
 		change, err := getChange()
 		if err != nil {
@@ -74,22 +78,37 @@ func newRoleUpdateCommand() *cobra.Command {
 		} else if change.Parts == 0 {
 			return errors.New("pass at least one setting; see 'tenure role update --help'")
 		}
-		current, err := c.ReadMap()
-		if err != nil {
-			return err
-		}
-		if existing := current.FindRole(c.arguments[0]); existing != nil {
-			merged := *existing
-			if change.ApplyTo(&merged); validateIssuer(&merged) != nil {
-				return validateIssuer(&merged)
+		name := c.arguments[0]
+		err = describeRole(name).reportChange(c, func(current *clustermap.Map) error {
+			if existing := current.FindRole(name); existing != nil {
+				if err := checkRoleUpdate(c, existing, &change, confirmRemoval); err != nil {
+					return err
+				}
 			}
+			return explainRoleError(name, c.ControllerClient.UpdateRole(name, change))
+		})
+		if err == nil {
+			warnAboutMissingBuckets(c, change.Values.Grants)
 		}
-		if err := c.ControllerClient.UpdateRole(c.arguments[0], change); err != nil {
-			return explainRoleError(c.arguments[0], err)
-		}
-		warnAboutMissingBuckets(c, change.Values.Grants)
-		return nil
+		return err
 	})
+}
+
+func checkRoleUpdate(c adminContext, existing *clustermap.Role, change *controllerrpc.RoleChange, confirmRemoval func(adminContext, string) error) error {
+	if change.ChangesJobClaims(existing) { // A controller of an earlier release would accept it.
+		return explainRoleError(existing.Name, controllerrpc.ErrJobClaimsChanged)
+	}
+	merged := *existing
+	change.ApplyTo(&merged)
+	omitted := slices.DeleteFunc(slices.Clone(existing.Conditions), func(condition clustermap.Claim) bool {
+		_, isKept := clustermap.Claims(merged.Conditions).FindValue(condition.Name)
+		return isKept
+	})
+	if err := validateIssuer(&merged); err != nil || len(omitted) == 0 || len(merged.Conditions) == 0 {
+		return err
+	}
+	return confirmRemoval(c, fmt.Sprintf("--claim replaces all conditions, so role %q would trust more tokens. To keep the others, also pass %s.",
+		existing.Name, strings.Join(formatConditions(omitted), " ")))
 }
 
 // validateIssuer accepts any name for an issuer that the gateways never contact.
@@ -115,7 +134,7 @@ func addRoleFlags(command *cobra.Command) func() (controllerrpc.RoleChange, erro
 	flags.StringVar(&role.Audience, "audience", "", "value that the claim aud must have")
 	flags.StringArrayVar(&role.Subjects, "subject", nil, "pattern that the claim sub may match (repeatable)")
 	conditions := flags.StringArray("claim", nil, "NAME=PATTERN that a claim must match; the patterns of one NAME are alternatives (repeatable)")
-	flags.StringArrayVar(&role.JobClaims, "job-claim", nil, "claim that identifies a job among those of its subject, such as run_id or job_id (repeatable)")
+	flags.StringArrayVar(&role.JobClaims, "job-claim", nil, "claim that identifies a job among those of its subject, such as check_run_id or job_id (repeatable)")
 	flags.DurationVar(&role.MaxSessionDuration, "max-session-duration", time.Hour, "longest lifetime of a job's credentials, at most 12h")
 	return func() (change controllerrpc.RoleChange, err error) {
 		for name, part := range rolePartsByFlag {

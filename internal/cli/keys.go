@@ -27,7 +27,9 @@ func newKeyCommand() *cobra.Command {
 	return newCommandGroup("key", "Manage S3 access keys", newKeyCreateCommand(), newKeyUpdateCommand(), newKeyRotateCommand(),
 		bindAdminAction(&cobra.Command{Use: "list", Short: "List access keys, their permissions and their expiry", Args: requireArguments(0)}, listAccessKeys),
 		bindAdminAction(&cobra.Command{Use: "delete ID", Short: "Revoke an access key", Args: requireArguments(1)}, func(c adminContext) error {
-			return changeAccessKey(c, c.arguments[0], c.ControllerClient.DeleteAccessKey)
+			return describeAccessKey(c.arguments[0]).reportChange(c, func(*clustermap.Map) error {
+				return changeAccessKey(c, c.arguments[0], c.ControllerClient.DeleteAccessKey)
+			})
 		}))
 }
 
@@ -76,7 +78,9 @@ func newKeyUpdateCommand() *cobra.Command {
 		} else if permissions == nil && expiresAt == nil {
 			return fmt.Errorf("%w, or pass --expires", errAmbiguousPermissions)
 		}
-		err := changeAccessKey(c, c.arguments[0], func(id string) error { return c.ControllerClient.UpdateAccessKey(id, permissions, expiresAt) })
+		err := describeAccessKey(c.arguments[0]).reportChange(c, func(*clustermap.Map) error {
+			return changeAccessKey(c, c.arguments[0], func(id string) error { return c.ControllerClient.UpdateAccessKey(id, permissions, expiresAt) })
+		})
 		if err == nil && permissions != nil {
 			warnAboutMissingBuckets(c, permissions.Grants)
 		}

@@ -22,6 +22,8 @@ func updateRole(draft *clustermap.Draft, change *controllerrpc.Change, _ time.Ti
 	existing := draft.FindRole(change.Name)
 	if existing == nil {
 		return controllerrpc.ErrNoSuchRole
+	} else if change.Role.ChangesJobClaims(existing) {
+		return controllerrpc.ErrJobClaimsChanged
 	}
 	return mergeRole(draft, *existing, existing.Msgsize(), change.Role)
 }

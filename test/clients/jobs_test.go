@@ -60,7 +60,7 @@ func TestGitHubActionsRecipe(t *testing.T) {
 	f.runScript(workflow.Jobs["build"].Steps[0].Run + `curl --fail --silent --user "$AWS_ACCESS_KEY_ID:$TENURE_PASSWORD" ` + url + ` | cmp - artifact.tar
 		curl --fail --silent --oauth2-bearer "$TENURE_TOKEN" ` + url + ` | cmp - artifact.tar
 		aws s3 cp artifact.tar s3://cache/main/ 2>&1 | grep -q AccessDenied`)
-	f.requireWriter("pr/refs~pull~12~merge/artifact.tar", "role/pull-requests repo:example/app:pull_request 8812")
+	f.requireWriter("pr/refs~pull~12~merge/artifact.tar", "role/pull-requests repo:example/app:pull_request 881201") // A run has many jobs (bug 1360).
 }
 
 func TestGitLabRecipe(t *testing.T) {
@@ -101,10 +101,10 @@ func TestBazelWithACredentialHelperAndVerifiedContent(t *testing.T) {
 		f.copyTestData("bazel/" + name)
 	}
 	f.writeFile("token", []byte(f.issuer.CreateToken(oidctest.NewGitHubClaims("", "8812"))))
-	f.runScript("tenure rule set cache/main/ bazel-cache; mv bazel first; cp -r first second")
+	f.runScript("tenure rule set cache/main/ create-only; mv bazel first; cp -r first second") // That rule is the example of docs/operations.md.
 	build := `token_file=$HOME/token; bazel() { command bazel --batch --output_base="$PWD.output" "$@"; }; trap 'chmod -R u+w "$PWD.output"' EXIT` + "\n" +
 		readPageSnippet(t, "jobs.md", "Bazel")
 	require.NotContains(t, f.runScript("cd first; "+build), "remote cache hit")
-	require.Contains(t, f.runScript("cd second; BAZEL_CACHE_URL=$AWS_ENDPOINT_URL/cache/main\n"+build), "2 remote cache hit")
-	require.Regexp(t, `[1-9]\d* objects.* read the 0 `, f.runScript("tenure rule check cache/main/cas/"))
+	require.Contains(t, f.runScript("cd second; BAZEL_CACHE_URL=$AWS_ENDPOINT_URL/cache/main/bazel\n"+build), "2 remote cache hit")
+	require.Regexp(t, `[1-9]\d* objects.* read the 0 `, f.runScript("tenure rule check cache/main/bazel/cas/"))
 }

@@ -51,6 +51,11 @@ func (c *RoleChange) ApplyTo(role *clustermap.Role) {
 	setPart(c.Parts&RoleMaxSessionDuration, &role.MaxSessionDuration, c.Values.MaxSessionDuration)
 }
 
+// ChangesJobClaims reports whether c gives the jobs of role other names. Their retries would then lack their first outcomes (R15).
+func (c *RoleChange) ChangesJobClaims(role *clustermap.Role) bool {
+	return c.Parts&RoleJobClaims != 0 && !slices.Equal(c.Values.JobClaims, role.JobClaims)
+}
+
 func setPart[Value any](selected RoleParts, target *Value, value Value) {
 	if selected != 0 {
 		*target = value
