@@ -60,7 +60,8 @@ func describeRole(name string) settingsOwner {
 		for _, pattern := range role.Subjects {
 			items = append(items, fmt.Sprintf("--subject %q", pattern))
 		}
-		return slices.Concat(items, formatConditions(role.Conditions), formatGrants(role.Grants), []string{fmt.Sprint("--max-session-duration ", role.MaxSessionDuration)})
+		items = slices.Concat(items, formatConditions(role.Conditions), formatGrants(role.Grants))
+		return append(items, fmt.Sprint("--max-session-duration ", role.MaxSessionDuration))
 	}}
 }
 

@@ -28,7 +28,7 @@ var (
 	ErrTooManyRoles        = newRefusal("too_many_roles", "the cluster has reached its limit of %d roles", MaxRoleCount)
 	ErrRoleTooLarge        = newRefusal("role_too_large", "the settings and keys of a role hold at most %d bytes", MaxRoleBytes)
 	ErrRoleTrustsAll       = newRefusal("role_trusts_all", "the role would trust every user of its issuer; narrow its subject pattern, or add a condition")
-	ErrJobClaimsChanged    = newRefusal("job_claims_changed", "its job claims cannot change, since a running job's retry would apply again; create a role with a new name")
+	ErrJobClaimsChanged    = newRefusal("job_claims_changed", "with other job claims, a running job's retry would apply again; create a role with a new name")
 	ErrNoSuchPrefix        = newRefusal("no_such_prefix", "the bucket has no such entry for that prefix")
 	ErrTooManyRules        = newRefusal("too_many_rules", "a bucket holds at most %d rules or prefixes of one kind, with %d bytes of text", MaxRuleCount, MaxSettingBytes)
 	ErrLimitReached        = newRefusal("limit_reached", "all rules and grants together have reached the limit of %d MiB", MaxTotalSettingBytes>>20)

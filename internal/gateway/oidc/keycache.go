@@ -34,7 +34,7 @@ type keyCache struct {
 }
 
 // findKeys returns the keys with keyID, or all keys if that is empty, apart from those in excluded. It waits for the issuer if it knows none, or if
-// they are due for a refresh, unless that has failed within keyRefreshAge. So neither a token with an unknown key nor a failed issuer delays a series of others.
+// they are due for a refresh, unless that has failed within keyRefreshAge. So neither a token with an unknown key nor a failed issuer delays many others.
 func (c *keyCache) findKeys(keyID string, excluded ...publicKey) ([]publicKey, error) {
 	calledAt := time.Now()
 	c.mutex.Lock()
