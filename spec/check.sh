@@ -156,6 +156,10 @@ check_prune() {
 	for mutant in PINS_LISTED_FIRST CHECK_BEFORE_PIN; do
 		check_case prune stored_files "MUTANT_$mutant" RESTORE COORDINATOR_COUNT=1
 	done
+	check_case prune pass CLONE
+	for mutant in CHECK_BEFORE_CLAIM TRUST_PRUNED_CLAIMS; do
+		check_case prune stored_files "MUTANT_$mutant" CLONE
+	done
 }
 
 check_publication() {

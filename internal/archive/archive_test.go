@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -17,6 +18,8 @@ import (
 	"tenure/internal/archive/store/storetest"
 	"tenure/internal/cluster/clustermap"
 )
+
+var wholeChain = Chain{LastRound: math.MaxInt64}
 
 // writeRun stores a run with an entry for each of bodies. A nil body is a tombstone.
 func writeRun(t require.TestingT, target store.Store, round clustermap.Version, bodies map[string][]byte) []Run {
@@ -125,7 +128,7 @@ func TestPointOfALaterClusterVersionIsRefusedAndNotPruned(t *testing.T) {
 	require.NoError(t, WritePoint(target, point.GetID().GetName(), 1000, point))
 	_, _, err := ReadPoint(target, point.GetID())
 	require.ErrorIs(t, err, ErrLaterRelease)
-	deletedCount, err := Prune(target, 10, time.Now())
+	deletedCount, err := Prune(target, wholeChain, 10, time.Now())
 	require.ErrorIs(t, err, ErrLaterRelease)
 	require.Zero(t, deletedCount)
 }
@@ -146,7 +149,7 @@ func TestInterruptedPruningLeavesEveryListedPointWhole(t *testing.T) {
 				return io.ErrClosedPipe
 			}
 			return execute()
-		}}, 3*roundsPerDirectory+5, time.Now())
+		}}, wholeChain, 3*roundsPerDirectory+5, time.Now())
 		ids, err := ListPoints(target)
 		require.NoError(t, err)
 		for _, id := range ids {

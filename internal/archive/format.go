@@ -4,7 +4,11 @@
 // Every file is written once. The package starts no goroutine, and blocks only in calls of a store.Store.
 package archive
 
-import "tenure/internal/cluster/clustermap"
+import (
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+)
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple Entry Span FileID FileUse
@@ -51,6 +55,19 @@ type Point struct {
 	AddedBytes int64
 	// ScanBefore is the lowest Shard.MapVersion from which changes alone can bring a shard up to date.
 	ScanBefore clustermap.Version
+	// Policy is that of the backup at the cut.
+	Policy *Policy `msg:",omitempty" since:"13"`
+}
+
+// Policy has the fields of clustermap.BackupSettings that stay with an archive while its cluster uses another one.
+type Policy struct {
+	Buckets        []string
+	Interval, Keep time.Duration
+}
+
+// GetPolicy returns the policy of settings.
+func GetPolicy(settings *clustermap.BackupSettings) *Policy {
+	return &Policy{Buckets: settings.Buckets, Interval: settings.Interval, Keep: settings.Keep}
 }
 
 // Shard is the archived state of one shard.
@@ -112,9 +129,11 @@ type FileKind uint8
 
 // The file kinds.
 const (
-	FilePack FileKind = iota // Bodies.
-	FileRuns                 // Blocks and file lists.
-	FileHead                 // One Point, which the cluster may not have committed.
+	FilePack     FileKind = iota // Bodies.
+	FileRuns                     // Blocks and file lists.
+	FileHead                     // One Point, which the cluster may not have committed.
+	FileClaim                    // Empty. Round is that of the restore point to continue, and Nonce that of the head. Since version 13.
+	FileConflict                 // Empty. Round is that of the last restore point that two writers share. Since version 13.
 )
 
 // FileID names a file. Round is that of the Point for which it was written, and Nonce is random.

@@ -524,48 +524,74 @@ func (z Kind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Point) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
-	// string "Round"
-	o = append(o, 0x89, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
-	o = msgp.AppendUint64(o, uint64(z.Round))
-	// string "Time"
-	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
-	o = msgp.AppendInt64(o, z.Time)
-	// string "IsConsistent"
-	o = append(o, 0xac, 0x49, 0x73, 0x43, 0x6f, 0x6e, 0x73, 0x69, 0x73, 0x74, 0x65, 0x6e, 0x74)
-	o = msgp.AppendBool(o, z.IsConsistent)
-	// string "FollowsGap"
-	o = append(o, 0xaa, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x47, 0x61, 0x70)
-	o = msgp.AppendBool(o, z.FollowsGap)
-	// string "Map"
-	o = append(o, 0xa3, 0x4d, 0x61, 0x70)
-	o, err = z.Map.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Map")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
+	_ = zb0001Mask
+	if z.Policy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
-	// string "Buckets"
-	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
-	for za0001 := range z.Buckets {
-		o = msgp.AppendUint32(o, uint32(z.Buckets[za0001]))
-	}
-	// string "Shards"
-	o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
-	for za0002 := range z.Shards {
-		o, err = z.Shards[za0002].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Round"
+		o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
+		o = msgp.AppendUint64(o, uint64(z.Round))
+		// string "Time"
+		o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendInt64(o, z.Time)
+		// string "IsConsistent"
+		o = append(o, 0xac, 0x49, 0x73, 0x43, 0x6f, 0x6e, 0x73, 0x69, 0x73, 0x74, 0x65, 0x6e, 0x74)
+		o = msgp.AppendBool(o, z.IsConsistent)
+		// string "FollowsGap"
+		o = append(o, 0xaa, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x47, 0x61, 0x70)
+		o = msgp.AppendBool(o, z.FollowsGap)
+		// string "Map"
+		o = append(o, 0xa3, 0x4d, 0x61, 0x70)
+		o, err = z.Map.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Shards", za0002)
+			err = msgp.WrapError(err, "Map")
 			return
 		}
+		// string "Buckets"
+		o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+		for za0001 := range z.Buckets {
+			o = msgp.AppendUint32(o, uint32(z.Buckets[za0001]))
+		}
+		// string "Shards"
+		o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+		for za0002 := range z.Shards {
+			o, err = z.Shards[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards", za0002)
+				return
+			}
+		}
+		// string "AddedBytes"
+		o = append(o, 0xaa, 0x41, 0x64, 0x64, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.AddedBytes)
+		// string "ScanBefore"
+		o = append(o, 0xaa, 0x53, 0x63, 0x61, 0x6e, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+		o = msgp.AppendUint64(o, uint64(z.ScanBefore))
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Policy"
+			o = append(o, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
+			if z.Policy == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Policy.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Policy")
+					return
+				}
+			}
+		}
 	}
-	// string "AddedBytes"
-	o = append(o, 0xaa, 0x41, 0x64, 0x64, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.AddedBytes)
-	// string "ScanBefore"
-	o = append(o, 0xaa, 0x53, 0x63, 0x61, 0x6e, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
-	o = msgp.AppendUint64(o, uint64(z.ScanBefore))
 	return
 }
 
@@ -687,6 +713,23 @@ func (z *Point) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.ScanBefore = clustermap.Version(zb0006)
 			}
+		case "Policy":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Policy = nil
+			} else {
+				if z.Policy == nil {
+					z.Policy = new(Policy)
+				}
+				bts, err = z.Policy.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Policy")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -705,7 +748,106 @@ func (z *Point) Msgsize() (s int) {
 	for za0002 := range z.Shards {
 		s += z.Shards[za0002].Msgsize()
 	}
-	s += 11 + msgp.Int64Size + 11 + msgp.Uint64Size
+	s += 11 + msgp.Int64Size + 11 + msgp.Uint64Size + 7
+	if z.Policy == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Policy.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Buckets"
+	o = append(o, 0x83, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+	for za0001 := range z.Buckets {
+		o = msgp.AppendString(o, z.Buckets[za0001])
+	}
+	// string "Interval"
+	o = append(o, 0xa8, 0x49, 0x6e, 0x74, 0x65, 0x72, 0x76, 0x61, 0x6c)
+	o = msgp.AppendDuration(o, z.Interval)
+	// string "Keep"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x65, 0x70)
+	o = msgp.AppendDuration(o, z.Keep)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Policy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Buckets":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets")
+				return
+			}
+			if zb0002 > z95d4eaf5limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Buckets) >= int(zb0002) {
+				z.Buckets = (z.Buckets)[:zb0002]
+			} else {
+				z.Buckets = make([]string, zb0002)
+			}
+			for za0001 := range z.Buckets {
+				z.Buckets[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Buckets", za0001)
+					return
+				}
+			}
+		case "Interval":
+			z.Interval, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Interval")
+				return
+			}
+		case "Keep":
+			z.Keep, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keep")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Policy) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Buckets {
+		s += msgp.StringPrefixSize + len(z.Buckets[za0001])
+	}
+	s += 9 + msgp.DurationSize + 5 + msgp.DurationSize
 	return
 }
 

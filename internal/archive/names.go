@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -18,7 +19,7 @@ const (
 	pointNameFormat    = pointPrefix + "%016x/%016x-%d-%d"
 )
 
-var filePrefixes = [...]string{FilePack: "packs/", FileRuns: "runs/", FileHead: "heads/"}
+var filePrefixes = [...]string{FilePack: "packs/", FileRuns: "runs/", FileHead: "heads/", FileClaim: "claims/", FileConflict: "conflicts/"}
 
 // GetName returns the name of the file in the store.
 func (f FileID) GetName() string {
@@ -28,6 +29,9 @@ func (f FileID) GetName() string {
 	}
 	return prefix + fmt.Sprintf(fileNameFormat, uint64(f.Round/roundsPerDirectory), uint64(f.Round), f.Nonce)
 }
+
+// getDirectory returns the prefix of the files of the same kind from nearby rounds.
+func (f FileID) getDirectory() string { return path.Dir(f.GetName()) + "/" }
 
 func parseFileName(kind FileKind, name string) (id FileID, isValid bool) {
 	var directory uint64

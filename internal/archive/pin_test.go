@@ -29,9 +29,9 @@ func TestPruningKeepsAPinnedPointUntilThePinExpires(t *testing.T) {
 				hasPoint = err == nil
 			}
 			return execute()
-		}}, 10, now)
+		}}, wholeChain, 10, now)
 		require.NoError(t, err)
-		_, err = Prune(target, 10, now)
+		_, err = Prune(target, wholeChain, 10, now)
 		require.NoError(t, err)
 		missing, err := ListMissingFiles(target, pinned)
 		require.NoError(t, err)
@@ -40,7 +40,7 @@ func TestPruningKeepsAPinnedPointUntilThePinExpires(t *testing.T) {
 			require.Equal(t, []PointID{pinned.GetID(), points[2].GetID()}, ids)
 		}
 
-		_, err = Prune(target, 10, now.Add(time.Millisecond))
+		_, err = Prune(target, wholeChain, 10, now.Add(time.Millisecond))
 		require.NoError(t, err)
 		missing, _ = ListMissingFiles(target, pinned)
 		require.NotEmpty(t, missing)

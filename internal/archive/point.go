@@ -97,7 +97,9 @@ func ListPoints(source store.Store) (ids []PointID, err error) {
 		}
 		return nil
 	})
-	slices.SortFunc(ids, func(left, right PointID) int { return cmp.Or(cmp.Compare(left.Round, right.Round), cmp.Compare(left.Time, right.Time)) })
+	slices.SortFunc(ids, func(left, right PointID) int {
+		return cmp.Or(cmp.Compare(left.Round, right.Round), cmp.Compare(left.Time, right.Time))
+	})
 	return slices.Compact(ids), err
 }
 

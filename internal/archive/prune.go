@@ -8,16 +8,17 @@ import (
 	"tenure/internal/cluster/clustermap"
 )
 
-const deleteBatchSize = 1000
+// deleteBatchSize limits what is deleted after one check of the settings and the pins.
+const deleteBatchSize = 256
 
 // Prune deletes the restore points that a later one replaced before keepFrom, and the files that only those need (R49). It returns the count of those files.
-// It stops at the oldest point that is pinned at the wall time now (R60).
+// It stops at the oldest point that is pinned at the wall time now (R60), and at the last one of chain (R63).
 //
 // A round refers only to its own files and to those of the round before it. So every file up to the round of the oldest kept point
 // is needed by that point or by no later one, whichever rounds other processes run or prune meanwhile.
-func Prune(target store.Store, keepFrom clustermap.ClusterTime, now time.Time) (deletedCount int, err error) {
+func Prune(target store.Store, chain Chain, keepFrom clustermap.ClusterTime, now time.Time) (deletedCount int, err error) {
 	ids, err := ListPoints(target)
-	if err != nil || len(ids) == 0 {
+	if ids = slices.DeleteFunc(ids, func(id PointID) bool { return id.Round > chain.LastRound }); err != nil || len(ids) == 0 {
 		return 0, err
 	}
 	pinnedRound, err := findPinnedRound(target, now)
@@ -30,6 +31,9 @@ func Prune(target store.Store, keepFrom clustermap.ClusterTime, now time.Time) (
 		keptIndex++
 	}
 	oldest, _, err := ReadPoint(target, ids[keptIndex])
+	if err == nil {
+		err = oldest.CheckCluster(chain.CreationID)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -43,15 +47,19 @@ func Prune(target store.Store, keepFrom clustermap.ClusterTime, now time.Time) (
 		for index, id := range expired {
 			names[index] = id.GetName()
 		}
+		// A restore can be repeated only while its point exists.
+		if pinnedRound, err = findPinnedRound(target, now); err != nil || oldest.Round > pinnedRound {
+			return 0, err
+		}
 		if err := target.Delete(names...); err != nil {
 			return 0, err
 		}
 	}
-	// A reader may have pinned and found one of those points since the first list.
+	// A reader may have pinned and found one of those points since the last list.
 	if pinnedRound, err = findPinnedRound(target, now); err != nil || pinnedRound < oldest.Round {
 		return 0, err
 	}
-	for _, kind := range []FileKind{FilePack, FileRuns, FileHead} {
+	for _, kind := range []FileKind{FilePack, FileRuns, FileHead, FileClaim} {
 		count, err := deleteFiles(target, kind, oldest.Round, needed)
 		if deletedCount += count; err != nil {
 			return deletedCount, err

@@ -31,6 +31,8 @@ type sourceFlags struct {
 	timeText      string
 	secretPath    string
 	acceptsDamage bool
+	// client is set if the command restores into a running cluster.
+	client *admin.Client
 }
 
 // addSourceFlags adds --from, and --at unless atUsage is empty.
@@ -118,6 +120,13 @@ func (f *sourceFlags) openSource() (source *archiverestore.Source, moment time.T
 	opened, err := store.Open(location)
 	if err == nil {
 		source, err = archiverestore.OpenSource(opened, location.URL)
+	}
+	if err != nil || f.client == nil {
+		return source, moment, err
+	}
+	current, err := f.client.ReadMap()
+	if err == nil {
+		source.CompareWithMap(current, f.client.Settings.Cluster.ID)
 	}
 	return source, moment, err
 }

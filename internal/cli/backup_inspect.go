@@ -38,6 +38,7 @@ type listedPoint struct {
 	ShardCount     int      `json:"shard_count"`
 	Buckets        []string `json:"buckets"`
 	OmittedBuckets []string `json:"omitted_buckets"`
+	IsDisputed     bool     `json:"disputed,omitempty"`
 	Error          string   `json:"error,omitempty"`
 }
 
@@ -49,7 +50,7 @@ func newBackupListCommand() *cobra.Command {
 The default is the archive of the cluster's backup. With --from, this needs no cluster.
 
 ADDED is what the archive has grown by for a point. A gap is a time of more than
-two intervals without a restore point.`, listedPointCount),
+two intervals without a restore point. A clone of the cluster may have written a disputed point.`, listedPointCount),
 		Example: `  tenure backup list --from /mnt/backup/tenure --at "yesterday 18:00"`,
 		Args:    requireArguments(0),
 	}
@@ -85,7 +86,7 @@ func readListedPoints(source *archiverestore.Source, ids []archive.PointID) ([]l
 	for index, id := range ids {
 		group.Go(func() error {
 			listed := &points[index]
-			listed.Time = archiverestore.FormatPointTime(id)
+			listed.Time, listed.IsDisputed = archiverestore.FormatPointTime(id), source.IsDisputed(id)
 			point, err := source.ReadPoint(id)
 			if err != nil {
 				listed.Error = err.Error()
@@ -109,7 +110,9 @@ func printListedPoints(c adminContext, source *archiverestore.Source, points []l
 		archiverestore.FormatPointTime(oldest), archiverestore.FormatPointTime(newest), humanize.Time(newest.GetTime()))
 	for _, point := range points {
 		note := point.Error
-		if point.FollowsGap {
+		if point.IsDisputed {
+			note = cmp.Or(note, "disputed")
+		} else if point.FollowsGap {
 			note = "follows a gap"
 		}
 		c.printf("%s\t%s\t%s\t%s\t%s\n",
@@ -143,7 +146,7 @@ It names each file that is missing, truncated or damaged, and then fails.`,
 		if err != nil {
 			return err
 		}
-		selected, err := source.SelectPoint(moment)
+		selected, err := source.FindPoint(moment)
 		if err != nil {
 			return err
 		}

@@ -57,6 +57,7 @@ without rules or limits. To resume, repeat the command with the same restore poi
 	flags.IntVar(&r.options.Concurrency, "concurrency", archiverestore.DefaultConcurrency, "objects in flight")
 	flags.Lookup("yes").Usage = "overwrite without asking"
 	return bindAdminAction(command, func(c adminContext) error {
+		r.from.client = c.Client
 		r.from.setDefaultLocation(func() (store.Location, error) { return readOwnArchive(c.Client) })
 		if err := r.selectObjects(c.arguments[0]); err != nil {
 			return err

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"strconv"
@@ -20,7 +22,22 @@ import (
 	"tenure/internal/node/admin"
 )
 
-const restorePointPollInterval = 100 * time.Millisecond
+const (
+	restorePointPollInterval = 100 * time.Millisecond
+	defaultBackupInterval    = time.Minute
+	defaultBackupKeep        = 30 * 24 * time.Hour
+)
+
+// backupStartCommand is one run of `tenure backup start`.
+type backupStartCommand struct {
+	command     *cobra.Command
+	getLocation func() (store.Location, error)
+	confirm     func(adminContext, string) error
+
+	buckets            []string
+	includesAllBuckets bool
+	interval, keep     string
+}
 
 func newBackupStartCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -29,8 +46,8 @@ func newBackupStartCommand() *cobra.Command {
 		Long: `Make the running cluster keep an archive of restore points.
 
 The backup lasts through restarts and failures until 'tenure backup stop'.
-Run the command again to replace its settings. Without --keep, a period that is
-longer than the default stays.
+Run the command again to change its settings. An omitted flag keeps the value that
+the archive had, and a shorter --keep needs a confirmation.
 
 The metadata servers write the archive. So a directory is a path on their hosts,
 and must be one file system that all of them mount there. The command checks that.`,
@@ -38,22 +55,14 @@ and must be one file system that all of them mount there. The command checks tha
   tenure backup start --to s3://backups/tenure --endpoint https://s3.example.com --bucket packages --keep 90d`,
 		Args: cobra.NoArgs,
 	}
-	getLocation, flags := addArchiveFlags(command, "to"), command.Flags()
-	buckets := flags.StringArray("bucket", nil, "include only this bucket, which may be a cache; repeat for more (default: all but the caches)")
-	interval := flags.String("interval", "1m", "time between restore points")
-	keep := flags.String("keep", "30d", "how far back the restore points reach")
-	return bindAdminAction(command, func(c adminContext) error {
-		location, err := getLocation()
-		if err != nil {
-			return err
-		}
-		settings, err := buildBackupSettings(c, location, *interval, *keep)
-		if err != nil {
-			return err
-		}
-		settings.Buckets = slices.Compact(slices.Sorted(slices.Values(*buckets)))
-		return startBackup(c, settings, flags.Changed("keep"))
-	})
+	s, flags := &backupStartCommand{command: command, getLocation: addArchiveFlags(command, "to"), confirm: addConfirmationFlag(command)}, command.Flags()
+	flags.StringArrayVar(&s.buckets, "bucket", nil, "include only this bucket, which may be a cache; repeat for more")
+	flags.BoolVar(&s.includesAllBuckets, "all-buckets", false, "include all buckets but the caches, as a new archive does without --bucket")
+	flags.StringVar(&s.interval, "interval", "", "time between restore points (1m for a new archive)")
+	flags.StringVar(&s.keep, "keep", "", "how far back the restore points reach (30d for a new archive)")
+	flags.Lookup("yes").Usage = "shorten --keep without asking"
+	command.MarkFlagsMutuallyExclusive("bucket", "all-buckets")
+	return bindAdminAction(command, s.startBackup)
 }
 
 // parsePeriod accepts a count of days too.
@@ -68,27 +77,73 @@ func parsePeriod(flagName, text string) (time.Duration, error) {
 	return duration, nil
 }
 
-func buildBackupSettings(c adminContext, location store.Location, interval, keep string) (settings clustermap.BackupSettings, err error) {
+// buildSettings returns what the flags set. Interval and Keep are 0 if they are omitted.
+func (s *backupStartCommand) buildSettings(c adminContext) (settings clustermap.BackupSettings, err error) {
+	location, err := s.getLocation()
+	if err != nil {
+		return settings, err
+	}
 	settings = clustermap.BackupSettings{
 		URL: location.URL, Endpoint: location.Endpoint, Region: location.Region, AccessKeyID: location.AccessKeyID, CACertificates: location.CACertificates,
-		ClusterID: c.Settings.Cluster.ID,
+		ClusterID: c.Settings.Cluster.ID, Buckets: slices.Compact(slices.Sorted(slices.Values(s.buckets))),
 	}
-	if settings.Interval, err = parsePeriod("interval", interval); err != nil {
-		return settings, err
+	// The most lenient value stands in for an omitted one.
+	interval, keep := controllerrpc.MinBackupInterval, time.Duration(math.MaxInt64)
+	if s.command.Flags().Changed("interval") {
+		if interval, err = parsePeriod("interval", s.interval); err != nil {
+			return settings, err
+		}
+		settings.Interval = interval
 	}
-	if settings.Keep, err = parsePeriod("keep", keep); err != nil {
-		return settings, err
+	if s.command.Flags().Changed("keep") {
+		if keep, err = parsePeriod("keep", s.keep); err != nil {
+			return settings, err
+		}
+		settings.Keep = keep
 	}
 	if location.IsBucket() {
 		if settings.Secret, err = accesskey.ImportSecret([]byte(c.Settings.Cluster.Secret), location.AccessKeyID, location.SecretAccessKey); err != nil {
 			return settings, fmt.Errorf("$%s: %w", archiveSecretVariable, err)
 		}
 	}
-	return settings, controllerrpc.ValidateBackupSchedule(settings.Interval, settings.Keep)
+	return settings, controllerrpc.ValidateBackupSchedule(interval, keep)
 }
 
-// startBackup keeps the longer period of a continued archive unless hasExplicitKeep is set, since pruning cannot be undone.
-func startBackup(c adminContext, settings clustermap.BackupSettings, hasExplicitKeep bool) error {
+// inheritConnection gives settings the omitted region and certificates of previous, if that has the same service.
+func (s *backupStartCommand) inheritConnection(settings *clustermap.BackupSettings, previous *clustermap.Backup) {
+	if previous == nil || previous.Settings.URL != settings.URL || previous.Settings.Endpoint != settings.Endpoint {
+		return
+	}
+	if !s.command.Flags().Changed("region") {
+		settings.Region = previous.Settings.Region
+	}
+	if !s.command.Flags().Changed("ca-file") {
+		settings.CACertificates = previous.Settings.CACertificates
+	}
+}
+
+// inheritPolicy gives settings the omitted values of previous, which is nil for a new archive. Pruning cannot be undone, so it confirms a shorter period.
+func (s *backupStartCommand) inheritPolicy(c adminContext, settings *clustermap.BackupSettings, previous *archive.Policy) error {
+	inherited := cmp.Or(previous, &archive.Policy{Keep: defaultBackupKeep})
+	if len(settings.Buckets) == 0 && !s.includesAllBuckets {
+		settings.Buckets = inherited.Buckets
+	}
+	settings.Interval = cmp.Or(settings.Interval, inherited.Interval, defaultBackupInterval)
+	if settings.Keep = cmp.Or(settings.Keep, inherited.Keep); settings.Keep == 0 {
+		return fmt.Errorf("%s has restore points that do not record its period; pass --keep, and the older ones are deleted", settings.URL)
+	}
+	if err := controllerrpc.ValidateBackupSchedule(settings.Interval, settings.Keep); err != nil || previous == nil || settings.Keep >= previous.Keep {
+		return err
+	}
+	return s.confirm(c, fmt.Sprintf("This shortens --keep from %s to %s, and deletes the older restore points of %s.",
+		admin.FormatSeconds(previous.Keep.Seconds()), admin.FormatSeconds(settings.Keep.Seconds()), settings.URL))
+}
+
+func (s *backupStartCommand) startBackup(c adminContext) error {
+	settings, err := s.buildSettings(c)
+	if err != nil {
+		return err
+	}
 	current, err := c.ReadMap()
 	if err != nil {
 		return err
@@ -101,17 +156,26 @@ func startBackup(c adminContext, settings clustermap.BackupSettings, hasExplicit
 	if running := c.DescribeBackup(current); running != nil && running.IsRunning && running.Archive != settings.URL {
 		return fmt.Errorf("a backup to %s is running; end it with 'tenure backup stop'", running.Archive)
 	}
-	if settings.ArchiveID, err = archiver.PrepareArchive(c.Endpoint, current, settings); err != nil {
+	s.inheritConnection(&settings, current.Backup)
+	var policy *archive.Policy
+	if settings.ArchiveID, policy, err = archiver.PrepareArchive(c.Endpoint, current, settings); err != nil {
 		return err
 	}
 	if isInCluster(c, settings.URL) {
 		return fmt.Errorf("%s is a bucket of this cluster, and would be lost with it; choose another service", settings.URL)
 	}
-	if previous := current.Backup; !hasExplicitKeep && previous != nil && previous.Settings.ArchiveID == settings.ArchiveID {
-		settings.Keep = max(settings.Keep, previous.Settings.Keep)
+	previous := current.Backup
+	if policy == nil && previous != nil && (previous.Settings.ArchiveID == settings.ArchiveID || previous.Settings.URL == settings.URL) {
+		policy = archive.GetPolicy(&previous.Settings)
+	}
+	if err := s.inheritPolicy(c, &settings, policy); err != nil {
+		return err
 	}
 	if err := c.ControllerClient.StartBackup(settings); err != nil {
 		return err
+	}
+	if policy != nil && settings.Keep > policy.Keep {
+		waitForDeletions(c)
 	}
 	backup := c.DescribeBackup(c.Watcher.GetMap())
 	c.printf("Backing up %s to %s, with a restore point every %s for %s.\n", backup.FormatBuckets(), settings.URL,
@@ -119,6 +183,13 @@ func startBackup(c adminContext, settings clustermap.BackupSettings, hasExplicit
 	c.printf("'tenure backup create' waits for a restore point, and 'tenure status' shows the age of the last.\n")
 	c.printf("Keep a copy of cluster.secret at another site: the archive lacks it, and 'tenure restore' needs it.\n")
 	return nil
+}
+
+// waitForDeletions follows a change that keeps more restore points. That is in effect even if a server does not answer.
+func waitForDeletions(c adminContext) {
+	if err := archiver.WaitForDeletions(c.Endpoint, c.Watcher); err != nil {
+		fmt.Fprintf(c.progress, "Warning: %v\n", err)
+	}
 }
 
 // isInCluster reports whether the cluster itself has the header of the archive at url. A backup would then copy its own files without end.
@@ -138,6 +209,7 @@ func newBackupStopCommand() *cobra.Command {
 		if err := c.ControllerClient.StopBackup(); err != nil {
 			return err
 		}
+		waitForDeletions(c)
 		c.printf("Stopped the backup. %s keeps its restore points.\n", c.Watcher.GetMap().Backup.Settings.URL)
 		return nil
 	})

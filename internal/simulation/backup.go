@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -36,6 +37,9 @@ type simulatedArchive struct {
 	maxDelay         time.Duration
 	// putDelay is added to each put.
 	putDelay time.Duration
+	// packListDelay is added to each listing of the packs, which precedes a pruning.
+	packListDelay    time.Duration
+	lastListedPrefix string
 	// maxMarkDelay bounds the time for which a coordinator pauses before it marks an owner (R48).
 	maxMarkDelay time.Duration
 	markCount    int
@@ -75,6 +79,11 @@ func (c *cluster) connectArchive(process *simulator.Process, environment *role.E
 		if operation == storetest.OperationPut && a.putDelay > 0 {
 			process.Sleep(a.putDelay)
 		}
+		if operation == storetest.OperationList {
+			if a.lastListedPrefix = name; name == "packs/" && a.packListDelay > 0 {
+				process.Sleep(a.packListDelay)
+			}
+		}
 		hasFailed := c.DrawChance(a.errorProbability)
 		if hasFailed && c.DrawChance(0.5) {
 			return errInjectedArchiveFailure
@@ -110,6 +119,23 @@ func (d markDelayer) Send(call rpc.Call) {
 		d.Sleep(d.cluster.DrawDuration(0, d.cluster.archive.maxMarkDelay))
 		d.Process.Send(call)
 	})
+}
+
+// runClone acts like a clone of the cluster as it was in snapshot, which has shipped one round, and reaches only the archive (R63).
+// It returns whether the clone has published that round.
+func (a *simulatedArchive) runClone(snapshot *clustermap.Map, pause func()) (isPublished bool, err error) {
+	chain := archive.GetChain(snapshot)
+	point, _, err := archive.ReadHead(a.files, chain.Head)
+	if err != nil {
+		return false, err
+	}
+	point.Round, point.Time, chain.Head.Nonce = chain.LastRound+1, point.Time+1, ^chain.Head.Nonce
+	isContested, err := chain.ClaimSuccessor(a.files)
+	if err != nil || isContested {
+		return false, cmp.Or(err, a.files.Put(chain.GetConflict().GetName()))
+	}
+	pause()
+	return true, archive.WritePoint(a.files, point.GetID().GetName(), uint32(archive.ClaimVersion), point)
 }
 
 // runArchiveFaults alternates between a healthy archive, a slow one, and one that fails some or all calls.

@@ -40,7 +40,33 @@ func TestOnlyTheFlagShortensThePeriodOfAnArchive(t *testing.T) {
 	require.Equal(t, 90, startBackup(f.directory, "--interval", "5m"))
 	f.requireCommand("backup", "stop")
 	require.Equal(t, 90, startBackup(f.directory))
-	require.Equal(t, 60, startBackup(f.directory, "--keep", "60d"))
+	require.Equal(t, 60, startBackup(f.directory, "--keep", "60d", "--yes"))
 	f.requireCommand("backup", "stop")
 	require.Equal(t, 30, startBackup(f.directory+"-other"))
+}
+
+// Bug 1336.
+func TestOmittedSettingsStayWithTheirArchive(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1})
+	f.NewClient("packages")
+	requireSettings := func(keptDayCount int, buckets []string, flags ...string) {
+		f.requireCommand(append([]string{"backup", "start", "--to", f.directory}, flags...)...)
+		current, err := f.GetAdminClient().ReadMap()
+		require.NoError(t, err)
+		settings := current.Backup.Settings
+		require.Equal(t, []any{time.Duration(keptDayCount) * 24 * time.Hour, time.Hour}, []any{settings.Keep, settings.Interval})
+		require.ElementsMatch(t, buckets, settings.Buckets)
+	}
+	requireSettings(7, []string{"packages"}, "--bucket", "packages", "--interval", "1h", "--keep", "7d")
+	requireSettings(7, []string{"packages"})
+	requireSettings(90, []string{"packages"}, "--keep", "90d")
+	f.createPoint()
+	f.requireCommand("backup", "stop")
+	f.requireCommand("backup", "start", "--to", f.directory+"-other")
+	f.requireCommand("backup", "stop")
+	f.requireRefusal("--yes", "backup", "start", "--to", f.directory, "--keep", "60d")
+	requireSettings(90, []string{"packages"})
+	requireSettings(90, nil, "--all-buckets")
+	f.createPoint()
 }

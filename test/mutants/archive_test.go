@@ -16,6 +16,18 @@ func init() {
 			setTest("internal/archive", pruningTest),
 		newMutant(49, "pruning leaves the expired points listed", "archive/prune.go", "ids[:keptIndex], deleteBatchSize", "ids[:0], deleteBatchSize").
 			setTest("internal/archive", pruningTest),
+		newMutant(63, "a writer ignores another's claim", "metadata/archiver/conflict.go", "} else if isContested {", "} else if isContested && false {").
+			setTest("internal/simulation", "TestOnlyOneCloneContinuesAnArchive"),
+		newMutant(63, "a writer trusts the claims on a pruned point", "metadata/archiver/conflict.go", "; !archive.IsDamage(err) {\n\t\t\t\treturn err",
+			"; true || err == nil {\n\t\t\t\treturn nil").setTest("internal/simulation", "TestPrunedClaimHidesNoClone"),
+		newMutant(63, "a cluster ignores another owner", "archive/owner.go", `if otherName != "" {`, "if false {").
+			setTest("internal/archive", "TestOnlyOneClusterClaimsAnArchive"),
+		newMutant(64, "pruning ignores a recorded conflict", "metadata/archiver/pruning.go", "checkConflict(target); err != nil", "checkConflict(target); false").
+			setTest("internal/simulation", "TestLateCloneStopsOnlyThePruning"),
+		newMutant(64, "pruning ignores a longer period", "metadata/archiver/pruning.go", "current.Backup.Settings.Keep > planned.Backup.Settings.Keep", "false").
+			setTest("internal/simulation", "TestPruningObeysThePresentSettings"),
+		newMutant(64, "pruning outlasts a stop", "metadata/archiver/pruning.go", "err == nil && (!c.isCoordinator(current) ||", "err == nil && (").
+			setTest("internal/simulation", "TestPruningObeysThePresentSettings"),
 		newMutant(60, "pruning lists the pins only once", "archive/prune.go", " || pinnedRound < oldest.Round", "").
 			setTest("internal/archive", "TestPruningKeepsAPinnedPointUntilThePinExpires"),
 		newMutant(50, "the journal lacks tombstones", "metadata/index/merge.go", " && !r.isJournaled", "").

@@ -73,8 +73,11 @@ func TestRunningRestoreKeepsItsPoint(t *testing.T) {
 	original.runCommand("backup", "stop")
 	opened, err := store.Open(store.Location{URL: directory})
 	require.NoError(t, err)
+	header, err := archive.ReadHeader(opened)
+	require.NoError(t, err)
+	chain := archive.Chain{CreationID: header.CreationID, LastRound: math.MaxInt64}
 	prune := sync.OnceFunc(func() {
-		_, err := archive.Prune(opened, math.MaxInt64, time.Now())
+		_, err := archive.Prune(opened, chain, math.MaxInt64, time.Now())
 		assert.NoError(t, err)
 	})
 	source, err := archiverestore.OpenSource(storetest.Interceptor{Store: opened, Intercept: func(_ storetest.Operation, name string, execute func() error) error {
@@ -95,7 +98,7 @@ func TestRunningRestoreKeepsItsPoint(t *testing.T) {
 	})
 	require.NoError(t, restore.Run(t.Context()))
 	require.EqualValues(t, 1, restore.Counts[archiverestore.OutcomeCreated].Load())
-	deletedCount, err := archive.Prune(opened, math.MaxInt64, time.Now())
+	deletedCount, err := archive.Prune(opened, chain, math.MaxInt64, time.Now())
 	require.NoError(t, err)
 	require.Positive(t, deletedCount, "the restore has left its pin")
 }

@@ -144,7 +144,9 @@ func TestOversizedFileIsAnError(t *testing.T) {
 	require.NoError(t, err)
 	for name, opened := range map[string]store.Store{
 		"directory": directory,
-		"declared":  openServedBucket(t, func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("Content-Length", fmt.Sprint(1<<62)) }),
+		"declared": openServedBucket(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Length", fmt.Sprint(1<<62))
+		}),
 		"endless": openServedBucket(t, func(writer http.ResponseWriter, _ *http.Request) {
 			for chunk, err := make([]byte, 1<<20), error(nil); err == nil; {
 				_, err = writer.Write(chunk)

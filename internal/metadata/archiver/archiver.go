@@ -17,6 +17,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/extent"
 )
 
@@ -88,6 +89,8 @@ type environment struct {
 	options                 Options
 	openedStore             atomic.Pointer[boundedStore]
 	shippedBytes, scanCount atomic.Int64
+	// deletionLock is held from the confirmation of a deletion until its end.
+	deletionLock *sched.Semaphore
 }
 
 // Archiver is the backup service of one metadata server.
@@ -95,8 +98,9 @@ type Archiver struct{ participant *participant }
 
 // Start registers the methods, and works in the background until ctx is canceled.
 func Start(ctx context.Context, dependencies Dependencies, options Options) *Archiver {
-	shared := &environment{Dependencies: dependencies, ctx: ctx, options: options}
+	shared := &environment{Dependencies: dependencies, ctx: ctx, options: options, deletionLock: sched.NewSemaphore(dependencies.Endpoint.Runtime, 1)}
 	probeArchive.Handle(dependencies.Endpoint, shared.handleProbe)
+	waitForDeletions.Handle(dependencies.Endpoint, shared.handleDeletionWait)
 	startCoordinator(shared)
 	return &Archiver{startParticipant(shared)}
 }

@@ -48,6 +48,8 @@ type coordinator struct {
 	failureCount             int
 	failingSince, retryAt    time.Duration
 	attemptedRequest         clustermap.Version
+	// lastPublished is the last restore point that this process has claimed and stored.
+	lastPublished archive.PointID
 }
 
 func startCoordinator(shared *environment) {
@@ -143,7 +145,7 @@ func (c *coordinator) commitProgress(backup *clustermap.Backup, next clustermap.
 
 // readBase returns the head that the next round continues, and its file. Both are empty if the archive starts anew.
 func (c *coordinator) readBase(target store.Store, current *clustermap.Map) (*archive.Point, archive.FileID, error) {
-	id := archive.FileID{Kind: archive.FileHead, Round: current.Backup.Progress.HeadRound, Nonce: current.Backup.Progress.HeadNonce}
+	id := archive.GetChain(current).Head
 	// The history that an accepted loss has given up may have continued the head, and pruned its files.
 	if id.Round == 0 || id.Round < current.LossAcceptedAt {
 		return &archive.Point{}, archive.FileID{}, nil
@@ -171,8 +173,18 @@ func (c *coordinator) runRound() error {
 		return err
 	}
 	if base.IsConsistent && base.Round > backup.Progress.PointRound {
-		return c.publishPoint(target, backup, base)
+		return c.publishPoint(target, current, backup, base)
+	} else if baseID.Round == 0 {
+		if isPublished, err := c.settleLostHead(target, current); isPublished || err != nil {
+			return err
+		}
 	}
+	return c.shipRound(target, current, base, baseID, startTime)
+}
+
+// shipRound takes a cut, commits its head as the successor of base, and publishes that if a restore point is due.
+func (c *coordinator) shipRound(target store.Store, current *clustermap.Map, base *archive.Point, baseID archive.FileID, startTime time.Duration) error {
+	backup := current.Backup
 	cut, err := c.takeCut(current, baseID)
 	if err != nil {
 		return transientError{err}
@@ -187,7 +199,7 @@ func (c *coordinator) runRound() error {
 	head.FollowsGap = backup.Progress.PointTime != 0 && head.Time-backup.Progress.PointTime > backup.Settings.GetMaxAge().Milliseconds()
 	if backup, err = c.commitHead(target, backup, head, result); err == nil && head.IsConsistent {
 		c.missingFiles.CompareAndSwap(missingFiles, nil)
-		if err = c.publishPoint(target, backup, head); err == nil {
+		if err = c.publishPoint(target, current, backup, head); err == nil {
 			c.nextPointAt = startTime + backup.Settings.Interval
 		}
 	}
@@ -198,6 +210,13 @@ func (c *coordinator) runRound() error {
 // commitHead stores head, and makes it the base of the next round (R49).
 func (c *coordinator) commitHead(target store.Store, backup *clustermap.Backup, head *archive.Point, result roundResult) (*clustermap.Backup, error) {
 	id := archive.FileID{Kind: archive.FileHead, Round: head.Round, Nonce: c.Endpoint.Runtime.Random()}
+	if c.usesClaims() {
+		head.Policy = archive.GetPolicy(&backup.Settings)
+	}
+	// The next pruning would report it up to an hour later.
+	if err := checkConflict(target); errors.Is(err, errConflict) {
+		c.pruneErr.Store(&err)
+	}
 	if err := archive.WritePoint(target, id.GetName(), c.getClusterVersion(), head); err != nil {
 		return nil, err
 	}
@@ -215,15 +234,27 @@ func (c *coordinator) commitHead(target store.Store, backup *clustermap.Backup, 
 	return c.commitProgress(backup, progress)
 }
 
-// publishPoint stores the committed head as a restore point.
-func (c *coordinator) publishPoint(target store.Store, backup *clustermap.Backup, head *archive.Point) error {
+// publishPoint stores head as a restore point. backup, which has committed head, replaces that of current.
+func (c *coordinator) publishPoint(target store.Store, current *clustermap.Map, backup *clustermap.Backup, head *archive.Point) error {
+	committed, isClaimed := *current, c.usesClaims()
+	committed.Backup = backup
+	if err := c.claimSuccessor(target, archive.GetChain(&committed)); err != nil {
+		return err
+	}
 	if err := archive.WritePoint(target, head.GetID().GetName(), c.getClusterVersion(), head); err != nil {
 		return err
 	}
+	if isClaimed {
+		c.lastPublished = head.GetID()
+	}
+	return c.commitPoint(backup, head.GetID(), head.FollowsGap)
+}
+
+func (c *coordinator) commitPoint(backup *clustermap.Backup, id archive.PointID, followsGap bool) error {
 	progress := backup.Progress
 	progress.Failure = ""
-	if progress.PointRound, progress.PointTime = head.Round, head.Time; head.FollowsGap {
-		progress.GapStart, progress.GapEnd = backup.Progress.PointTime, head.Time
+	if progress.PointRound, progress.PointTime = id.Round, id.Time; followsGap {
+		progress.GapStart, progress.GapEnd = backup.Progress.PointTime, id.Time
 	}
 	_, err := c.commitProgress(backup, progress)
 	return err

@@ -24,6 +24,9 @@ var (
 	probeArchive = rpc.NewMethod[probeRequest, probeReply]("archiver.probe", rpc.LaneInteractive)
 )
 
+// waitForDeletions is the call of WaitForDeletions. Since version 13.
+var waitForDeletions = rpc.NewMethod[rpc.Empty, rpc.Empty]("archiver.wait_for_deletions", rpc.LaneInteractive)
+
 var errUnknownCut = rpc.NewError("archiver.unknown_cut", "the server has restarted, or has given up the cut")
 
 // prepareRequest makes an owner read the head that the round continues, and give up any earlier cut.
@@ -104,4 +107,6 @@ type probeRequest struct {
 
 type probeReply struct {
 	ArchiveID uint64
+	// Policy is that of the newest restore point in an archive that the map does not name. It is empty if that point records none, and nil without a point.
+	Policy *archive.Policy `msg:",omitempty" since:"13"`
 }

@@ -252,12 +252,38 @@ func (z *prepareRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z probeReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *probeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "ArchiveID"
-	o = append(o, 0x81, 0xa9, 0x41, 0x72, 0x63, 0x68, 0x69, 0x76, 0x65, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.ArchiveID)
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Policy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ArchiveID"
+		o = append(o, 0xa9, 0x41, 0x72, 0x63, 0x68, 0x69, 0x76, 0x65, 0x49, 0x44)
+		o = msgp.AppendUint64(o, z.ArchiveID)
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Policy"
+			o = append(o, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
+			if z.Policy == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Policy.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Policy")
+					return
+				}
+			}
+		}
+	}
 	return
 }
 
@@ -285,6 +311,23 @@ func (z *probeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ArchiveID")
 				return
 			}
+		case "Policy":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Policy = nil
+			} else {
+				if z.Policy == nil {
+					z.Policy = new(archive.Policy)
+				}
+				bts, err = z.Policy.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Policy")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -298,8 +341,13 @@ func (z *probeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z probeReply) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Uint64Size
+func (z *probeReply) Msgsize() (s int) {
+	s = 1 + 10 + msgp.Uint64Size + 7
+	if z.Policy == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Policy.Msgsize()
+	}
 	return
 }
 

@@ -18,9 +18,10 @@ const archiveCallTimeout = 30 * time.Second
 
 // PrepareArchive checks that all members of current can write to one and the same store at the location in settings, and
 // makes that an archive of the cluster unless it is one. It returns the archive's ID.
-func PrepareArchive(endpoint rpc.Endpoint, current *clustermap.Map, settings clustermap.BackupSettings) (uint64, error) {
+// For an earlier archive with restore points, it also returns their policy, which is empty if they record none.
+func PrepareArchive(endpoint rpc.Endpoint, current *clustermap.Map, settings clustermap.BackupSettings) (uint64, *archive.Policy, error) {
 	if len(current.Members) == 0 {
-		return 0, errors.New("no metadata server is running")
+		return 0, nil, errors.New("no metadata server is running")
 	}
 	nonce, first := endpoint.Runtime.Random()|1, &current.Members[0]
 	callMember := func(member *clustermap.Member, step probeStep) (*probeReply, error) {
@@ -31,7 +32,7 @@ func PrepareArchive(endpoint rpc.Endpoint, current *clustermap.Map, settings clu
 		return reply, nil
 	}
 	if _, err := callMember(first, stepCreate); err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	err := sched.RunParallel(endpoint.Runtime, len(current.Members), len(current.Members), func(index int) error {
 		_, err := callMember(&current.Members[index], stepVerify)
@@ -39,13 +40,13 @@ func PrepareArchive(endpoint rpc.Endpoint, current *clustermap.Map, settings clu
 	})
 	if err != nil {
 		_, _ = callMember(first, stepAbort)
-		return 0, err
+		return 0, nil, err
 	}
 	reply, err := callMember(first, stepClaim)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	return reply.ArchiveID, nil
+	return reply.ArchiveID, reply.Policy, nil
 }
 
 func (e *environment) handleProbe(request *probeRequest) (*probeReply, error) {
@@ -67,8 +68,27 @@ func (e *environment) handleProbe(request *probeRequest) (*probeReply, error) {
 	if err := target.Delete(name); err != nil || request.Step != stepClaim {
 		return &probeReply{}, err
 	}
-	id, err := e.claimArchive(target, request.Nonce)
-	return &probeReply{ArchiveID: id}, err
+	reply := &probeReply{}
+	reply.ArchiveID, err = e.claimArchive(target, request.Nonce)
+	if backup := e.Watcher.GetMap().Backup; err == nil && e.usesClaims() && (backup == nil || backup.Settings.ArchiveID != reply.ArchiveID) {
+		reply.Policy, err = readPolicy(target)
+	}
+	return reply, err
+}
+
+// readPolicy returns probeReply.Policy.
+func readPolicy(source store.Store) (*archive.Policy, error) {
+	ids, err := archive.ListPoints(source)
+	if err != nil || len(ids) == 0 {
+		return nil, err
+	}
+	newest, _, err := archive.ReadPoint(source, ids[len(ids)-1])
+	if archive.IsDamage(err) || err == nil && newest.Policy == nil {
+		return &archive.Policy{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return newest.Policy, nil
 }
 
 // claimArchive returns the ID of this cluster's archive in target. That is newID if target has had none.
@@ -97,5 +117,10 @@ func (e *environment) claimArchive(target store.Store, newID uint64) (uint64, er
 		return 0, fmt.Errorf("it has %d restore points, and lacks the file %q; choose an empty directory or prefix", len(points), archive.HeaderName)
 	}
 	header = &archive.Header{ID: newID, ClusterID: e.ClusterID, CreationID: current.CreationID, SecretCheck: e.SecretCheck}
+	if e.usesClaims() {
+		if err := archive.ClaimOwnership(target, e.getClusterVersion(), header); err != nil {
+			return 0, err
+		}
+	}
 	return newID, archive.WriteHeader(target, e.getClusterVersion(), header)
 }

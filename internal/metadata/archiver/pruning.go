@@ -2,12 +2,16 @@ package archiver
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tenure/internal/archive"
 	"tenure/internal/archive/store"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -42,7 +46,10 @@ func (c *coordinator) runPruning() {
 			continue
 		}
 		auditErr := c.auditHead(target, current)
-		_, pruneErr := archive.Prune(target, current.ClusterTime.Add(-settings.Keep), runtime.GetWallTime())
+		pruneErr := c.pruneArchive(target, current)
+		if errors.Is(pruneErr, errSuperseded) {
+			pruneErr = nil
+		}
 		if err = cmp.Or(pruneErr, auditErr); err != nil {
 			err = fmt.Errorf("check and prune the archive: %w", err)
 			c.Logger.Warn("pruning the archive failed", "error", err)
@@ -50,6 +57,82 @@ func (c *coordinator) runPruning() {
 		c.pruneErr.Store(&err)
 		prunedAt, startedAt = runtime.Now(), current.Backup.StartedAt
 	}
+}
+
+// pruneArchive deletes what has expired under planned, unless the archive has a second writer (R63).
+func (c *coordinator) pruneArchive(target store.Store, planned *clustermap.Map) error {
+	ids, err := archive.ListPoints(target)
+	if err != nil {
+		return err
+	}
+	current, err := c.confirmPruning(target, planned)
+	if err != nil {
+		return err
+	}
+	chain := archive.GetChain(current)
+	if slices.ContainsFunc(ids, chain.Excludes) {
+		return c.recordConflict(target, chain)
+	}
+	keepFrom := planned.ClusterTime.Add(-planned.Backup.Settings.Keep)
+	_, err = archive.Prune(pruningStore{target, c, planned}, chain, keepFrom, c.Endpoint.Runtime.GetWallTime())
+	return err
+}
+
+// confirmPruning returns the newest map, if that and the archive still permit a pruning under planned (R64).
+func (c *coordinator) confirmPruning(target store.Store, planned *clustermap.Map) (*clustermap.Map, error) {
+	if _, err := c.openArchive(&planned.Backup.Settings); err != nil {
+		return nil, err
+	}
+	if err := checkConflict(target); err != nil {
+		return nil, err
+	}
+	current, err := c.Watcher.Refresh()
+	if err == nil && (!c.isCoordinator(current) || current.Backup.ChosenAt != planned.Backup.ChosenAt ||
+		current.Backup.Settings.Keep > planned.Backup.Settings.Keep) {
+		err = errSuperseded
+	}
+	return current, err
+}
+
+// pruningStore confirms the pruning before each deletion.
+type pruningStore struct {
+	store.Store
+	coordinator *coordinator
+	planned     *clustermap.Map
+}
+
+func (p pruningStore) Delete(names ...string) error {
+	p.coordinator.deletionLock.Acquire(1, sched.Forever)
+	defer p.coordinator.deletionLock.Release(1)
+	if _, err := p.coordinator.confirmPruning(p.Store, p.planned); err != nil {
+		return err
+	}
+	return p.Store.Delete(names...)
+}
+
+func (e *environment) handleDeletionWait(*rpc.Empty) (*rpc.Empty, error) {
+	if !e.deletionLock.Acquire(1, archiveCallTimeout) {
+		return nil, fmt.Errorf("%w within %s", errStoreTimeout, archiveCallTimeout)
+	}
+	e.deletionLock.Release(1)
+	return &rpc.Empty{}, nil
+}
+
+// WaitForDeletions returns once no metadata server deletes files under the settings of an earlier map than that of watcher (R64).
+func WaitForDeletions(endpoint rpc.Endpoint, watcher clustermap.Watcher) error {
+	current := watcher.GetMap()
+	if current.ClusterVersion < archive.ClaimVersion {
+		return nil
+	}
+	return sched.RunParallel(endpoint.Runtime, len(current.Members), len(current.Members), func(index int) error {
+		member := &current.Members[index]
+		isMember := func() bool { watcher.RequestRefresh(); return watcher.GetMap().FindMember(member.Incarnation) != nil }
+		_, err := waitForDeletions.CallWhile(endpoint, member.GetPeer(), archiveCallTimeout+callTimeout, &rpc.Empty{}, pollDuration, isMember)
+		if err != nil {
+			err = fmt.Errorf("metadata server %s may still finish one deletion of expired files: %w", member.Name, err)
+		}
+		return err
+	})
 }
 
 // auditHead makes the next round replace the files of the head that the archive has lost. Otherwise every later restore point would need them.

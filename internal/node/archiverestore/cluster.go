@@ -85,12 +85,15 @@ func (r *ClusterRestore) listBackendServers() (peers []rpc.Peer) {
 // Begin makes one attempt to create the cluster as a restore of the newest point that is not after moment, or finds the restore that has begun.
 // A zero moment selects the point of that restore, or else the newest. See IsStarting.
 func (r *ClusterRestore) Begin(moment time.Time) error {
-	id, err := r.source.SelectPoint(moment)
+	begun, err := identity.ReadRestorePoint(r.client.Endpoint, r.listBackendServers())
+	isNew, selectPoint := err != nil, r.source.SelectPoint
+	if !isNew {
+		selectPoint = r.source.FindPoint
+	}
+	id, err := selectPoint(moment)
 	if err != nil {
 		return err
 	}
-	begun, err := identity.ReadRestorePoint(r.client.Endpoint, r.listBackendServers())
-	isNew := err != nil
 	if !isNew {
 		if id, err = r.findBegunPoint(begun, id, moment.IsZero()); err != nil {
 			return err

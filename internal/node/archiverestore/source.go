@@ -3,6 +3,7 @@
 package archiverestore
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ type Source struct {
 	Header *archive.Header
 	// Points lists the restore points when the archive was opened, oldest first.
 	Points []archive.PointID
+	// conflict is set if the points after its Round may be those of a clone (R63).
+	conflict *archive.FileID
 }
 
 // OpenSource reads the header and lists the restore points of the archive in opened. url names it in errors.
@@ -39,27 +42,66 @@ func OpenSource(opened store.Store, url string) (*Source, error) {
 	if errors.Is(err, store.ErrNotFound) && len(points) == 0 {
 		return nil, fmt.Errorf("%s is no archive of 'tenure backup start': %w", url, err)
 	}
-	return &Source{Store: opened, URL: url, Header: header, Points: points}, err
+	if err != nil {
+		return nil, err
+	}
+	conflict, err := archive.FindConflict(opened)
+	return &Source{Store: opened, URL: url, Header: header, Points: points, conflict: conflict}, err
 }
 
-// SelectPoint returns the newest restore point that is not after moment, or the newest of all if moment is zero.
+// CompareWithMap decides which restore points are disputed, if this is the archive of the cluster with clusterID. current was read after OpenSource.
+func (s *Source) CompareWithMap(current *clustermap.Map, clusterID string) {
+	if current.Backup == nil || current.Backup.Settings.ArchiveID != s.Header.ID || s.Header.ClusterID != clusterID {
+		return
+	}
+	chain, progress := archive.GetChain(current), &current.Backup.Progress
+	if s.conflict != nil && progress.PointRound > s.conflict.Round { // Only one writer continues a point, and that was this one.
+		s.conflict = nil
+	}
+	if slices.ContainsFunc(s.Points, chain.Excludes) && (s.conflict == nil || s.conflict.Round > chain.LastRound) {
+		s.conflict = new(chain.GetConflict())
+	}
+}
+
+// IsDisputed reports whether a clone of the archived cluster may have written the restore point with id.
+func (s *Source) IsDisputed(id archive.PointID) bool {
+	return s.conflict != nil && id.Round > s.conflict.Round
+}
+
+// SelectPoint is FindPoint for a restore. It returns a disputed point only for its exact time.
 func (s *Source) SelectPoint(moment time.Time) (archive.PointID, error) {
+	id, err := s.FindPoint(moment)
+	if err == nil && s.IsDisputed(id) && !id.GetTime().Equal(moment) {
+		return id, fmt.Errorf("two clusters with one ID, such as a clone and its original, have written to %s, and the selected restore point may be the other's; "+
+			"to accept it, pass --at %s. 'tenure backup list' marks the disputed points", s.URL, FormatPointTime(id))
+	}
+	return id, err
+}
+
+// FindPoint returns the cluster's newest restore point that is not after moment, or the newest of all if moment is zero.
+func (s *Source) FindPoint(moment time.Time) (archive.PointID, error) {
 	if len(s.Points) == 0 {
 		return archive.PointID{}, fmt.Errorf("%s has no restore point yet; 'tenure status' shows the progress of the first copy", s.URL)
 	}
 	for _, id := range slices.Backward(s.Points) {
-		if moment.IsZero() || !id.GetTime().After(moment) {
+		if !moment.IsZero() && id.GetTime().After(moment) {
+			continue
+		}
+		if _, err := s.ReadPoint(id); !errors.Is(err, archive.ErrForeignPoint) { // The caller's read reports any other error.
 			return id, nil
 		}
 	}
 	return archive.PointID{}, fmt.Errorf("%s has no restore point at or before %s; its oldest is %s",
-		s.URL, moment.UTC().Format(TimeLayout), FormatPointTime(s.Points[0]))
+		s.URL, cmp.Or(moment, time.Now()).UTC().Format(TimeLayout), FormatPointTime(s.Points[0]))
 }
 
-// ReadPoint returns the restore point with id.
+// ReadPoint returns the restore point with id, if the cluster of the header has written it.
 func (s *Source) ReadPoint(id archive.PointID) (*archive.Point, error) {
 	point, _, err := archive.ReadPoint(s.Store, id)
-	return point, err
+	if err != nil {
+		return nil, err
+	}
+	return point, point.CheckCluster(s.Header.CreationID)
 }
 
 // CheckSecret returns an error unless secret is the cluster.secret of the archived cluster, from which the secrets of its access keys derive.

@@ -3,6 +3,7 @@ package archiverestore
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -94,7 +95,7 @@ func (v *Verification) checkPoint(ctx context.Context, id archive.PointID) (isIn
 
 // recordError reports err if it is the first damage of subject, and returns it if it is no damage.
 func (v *Verification) recordError(id archive.PointID, subject any, err error) error {
-	if !archive.IsDamage(err) {
+	if !archive.IsDamage(err) && !errors.Is(err, archive.ErrForeignPoint) {
 		return err
 	}
 	if v.source.isPruned(id) {

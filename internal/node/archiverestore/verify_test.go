@@ -148,7 +148,7 @@ func TestExpiryAndOutageAreNoDamage(t *testing.T) {
 	require.ErrorIs(t, err, errOutage)
 
 	result, err := verifyArchive(t, interceptRuns(func() error {
-		_, err := archive.Prune(memory, 0, time.Now())
+		_, err := archive.Prune(memory, archive.Chain{LastRound: 3}, 0, time.Now())
 		return err
 	}))
 	require.NoError(t, err)
