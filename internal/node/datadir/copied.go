@@ -67,42 +67,21 @@ func readLastWriteTime(path string) (latest time.Time, err error) {
 	return latest, err
 }
 
-// AcceptCopy makes a copied directory durable, since tar, cp and rsync sync nothing. Afterwards IsCopy returns false.
-// It syncs nothing if the lock file is unchanged, since a sync of the file system also waits for every other writer.
+// AcceptCopy makes the directory durable, since tar, cp and rsync sync nothing, and may have replaced any of its files. Afterwards IsCopy returns false.
 func AcceptCopy(path string) error {
 	instance, changeNanoseconds, err := readInstance(path)
+	if err == nil {
+		err = syncDataDirectory(path)
+	}
 	if err != nil {
 		return err
 	}
 	syncedPath, current := filepath.Join(path, syncedFileName), fmt.Appendln(nil, instance.Inode, changeNanoseconds)
-	stored, _ := os.ReadFile(syncedPath)
-	if bytes.Equal(stored, current) {
+	if stored, _ := os.ReadFile(syncedPath); bytes.Equal(stored, current) {
 		return nil
-	}
-	isCopy, err := IsCopy(path)
-	if err == nil && (isCopy || len(stored) > 0) { // A copy onto existing files changes only the change time.
-		err = syncFileSystems(path)
-	}
-	if err != nil {
-		return err
 	}
 	if writeFileAsOwner(path, syncedFileName, current) != nil {
 		return os.RemoveAll(syncedPath) // A node must start on a full disk. Its first write makes IsCopy return false.
 	}
 	return nil
-}
-
-// syncFileSystems covers the data directory at path, whose content may be a mount point.
-func syncFileSystems(path string) error {
-	return errors.Join(syncFileSystem(path), syncFileSystem(GetContentPath(path)))
-}
-
-func syncFileSystem(path string) error {
-	directory, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(directory.Fd()))), directory.Close())
 }

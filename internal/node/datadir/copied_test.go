@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -81,4 +82,38 @@ func TestFilesThatWereOverwrittenInPlaceAreSynced(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(stopped.Stamp("beta", func() error { return nil }), stopped.Close()))
 	require.Zero(t, countUnsyncedPages(t, segmentPath))
+}
+
+func TestFilesThatWereCopiedBesideTheOriginalLockAreSynced(t *testing.T) {
+	t.Parallel()
+	path := t.TempDir()
+	directory, err := Open(path, testIdentity)
+	require.NoError(t, err)
+	defer directory.Close()
+	require.NoError(t, errors.Join(directory.Activate(), os.Mkdir(filepath.Join(directory.ContentPath, "volume"), 0o700)))
+	copiedPaths := []string{filepath.Join(path, witnessFileName), filepath.Join(directory.ContentPath, "volume", "extent")}
+	for _, copiedPath := range copiedPaths {
+		require.NoError(t, os.WriteFile(copiedPath, make([]byte, 1<<16), 0o600))
+	}
+	require.NoError(t, directory.Activate())
+	for _, copiedPath := range copiedPaths {
+		require.Zero(t, countUnsyncedPages(t, copiedPath), copiedPath)
+	}
+	locks, err := os.ReadFile("/proc/locks")
+	require.NoError(t, err)
+	instance, _, err := readInstance(path)
+	require.NoError(t, err)
+	require.Contains(t, string(locks), fmt.Sprintf(":%d ", instance.Inode), "the sync has released the lock")
+}
+
+func TestFilesBehindASymbolicLinkAreSynced(t *testing.T) {
+	t.Parallel()
+	path, contentPath := t.TempDir(), t.TempDir()
+	directory, err := Open(path, testIdentity)
+	require.NoError(t, err)
+	defer directory.Close()
+	require.NoError(t, errors.Join(directory.Activate(), os.Remove(directory.ContentPath), os.Symlink(contentPath, directory.ContentPath)))
+	require.NoError(t, os.WriteFile(filepath.Join(contentPath, "extent"), make([]byte, 1<<16), 0o600))
+	require.NoError(t, directory.Activate())
+	require.Zero(t, countUnsyncedPages(t, filepath.Join(contentPath, "extent")))
 }

@@ -116,8 +116,7 @@ func (s *Stopped) Stamp(clusterID string, prepare func() error) error {
 	if err := s.writeJSON(stampFileName, stamp{NewClusterID: clusterID, Original: s.Description}); err != nil {
 		return err
 	}
-	// rsync onto existing files leaves the lock file alone, so AcceptCopy would not sync them.
-	if err := errors.Join(syncFileSystems(s.Path), AcceptCopy(s.Path)); err != nil {
+	if err := errors.Join(AcceptCopy(s.Path), syncPath(filepath.Dir(s.Path))); err != nil {
 		return err
 	}
 	if err := prepare(); err != nil {
