@@ -67,3 +67,36 @@ func TestReportOfLostWritesLastsUntilItIsAcknowledged(t *testing.T) {
 		})
 	}
 }
+
+// The witness keeps its process, and the successor's observations replace the one of the lost write.
+func TestWitnessThatIsCutOffAcrossARollbackReportsTheLostWrites(t *testing.T) {
+	t.Parallel()
+	for _, isRolledBack := range []bool{true, false} {
+		runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+			f, _, _ := recordWriteAfterSnapshots(t, c)
+			c.BlockLink("idle", witnessName)
+			f.encoded, f.current.Version, f.current.CreationID = nil, 1, 1
+			server, snapshots := f.restartWithLossCheck(c, listedBootID), c.cloneDisks(0, 1, 2)
+			writer, publisher, process := f.startPublisher(t, c, "writer")
+			putKeys(t, writer, logPartition, "recorded")
+			require.True(t, publisher.RecordCommit(memberIncarnation))
+			process.Crash()
+			heal := c.cutLinks(witnessName, "successor")
+			if !isRolledBack {
+				snapshots = nil
+			}
+			c.restartAllWithDisks(snapshots)
+			c.waitForCatchUp(time.Second)
+			successor, _, _ := f.startPublisher(t, c, "successor")
+			for index := range c.servers {
+				healServer := c.cutLinks("successor", c.topology.Servers[index].Address)
+				putKeys(t, successor, logPartition, "later")
+				healServer()
+			}
+			heal()
+			c.Sleep(5 * time.Second)
+			require.Equal(t, isRolledBack, server.GetLoss() != nil)
+			require.Equal(t, isRolledBack, f.restartWithLossCheck(c, listedBootID).GetLoss() != nil)
+		})
+	}
+}

@@ -48,8 +48,10 @@ func init() {
 	register("TestSourceOfASwitchIsComparedWithTheWitnesses", newMutant(32, "a check omits the source of a switch", history,
 		"slot.GetEpoch(set) != 0", "set == slot.Replicas"))
 	const lossTest = "TestReportOfLostWritesLastsUntilItIsAcknowledged"
-	register(lossTest, newMutant(32, "an exchange discards the lost writes", "cluster/witness/server.go", "(current, *s.loss.Load())", "(current, LossState{})"))
+	register(lossTest, newMutant(32, "an exchange discards the lost writes", "cluster/witness/server.go", "(current, false)", "(current, true)"))
 	register(lossTest, newMutant(32, "a restart ends the report of lost writes", "cluster/witness/returning.go", `loaded.Loss.Reason != ""`, "false"))
+	register("TestWitnessThatIsCutOffAcrossARollbackReportsTheLostWrites", newMutant(32, "a later boot supersedes an uncompared observation",
+		"cluster/witness/returning.go", "!isKept && loss.Reason", "false && !isKept && loss.Reason"))
 	const staleLayout = "backend/replication/stalelayout.go"
 	register("TestNewClientIgnoresTheLayoutOnSnapshotsOfDrainedServers", newMutant(32, "a replica set serves slots that a confirmed layout has moved", staleLayout,
 		"refused.Slots[slotIndex].Epoch > current.Slots[slotIndex].Epoch", "false"))

@@ -45,7 +45,7 @@ type Record struct {
 
 // LossState is what a witness keeps for its report of lost writes. At most one field is set.
 type LossState struct {
-	// Uncompared holds the observations of earlier processes that no comparison has found in the backend yet.
+	// Uncompared holds the observations of earlier processes and of earlier backend boots that no comparison has found in the backend yet.
 	Uncompared []backendrpc.Observation
 	// Reason describes a loss that no operator has acknowledged.
 	Reason string

@@ -42,7 +42,7 @@ type Server struct {
 	// loaded is the value of saved until the first write.
 	loaded *Record
 	saved  atomic.Pointer[Record]
-	// loss is the Loss of the next write.
+	// loss is the Loss of the next write. It changes under mutex.
 	loss atomic.Pointer[LossState]
 	// lock is held during a write, and guards savedCount, the receivedCount that saved includes.
 	lock       *sched.Semaphore
@@ -125,7 +125,9 @@ func (s *Server) addObservations(received []backendrpc.Observation) (observation
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(received) > 0 {
-		s.observations, s.receivedCount = mergeObservations(s.observations, received), s.receivedCount+1
+		merged := mergeObservations(s.observations, received)
+		s.retainSupersededLocked(merged)
+		s.observations, s.receivedCount = merged, s.receivedCount+1
 	}
 	return s.observations, s.receivedCount
 }
@@ -139,12 +141,16 @@ func (s *Server) saveObservations(current *clustermap.Map, requiredCount uint64)
 	if s.savedCount >= requiredCount {
 		return nil
 	}
-	return s.saveReceivedLocked(current, *s.loss.Load())
+	return s.saveReceivedLocked(current, false)
 }
 
 // saveReceivedLocked replaces the saved observations by those that this process has received. It requires s.lock.
-func (s *Server) saveReceivedLocked(current *clustermap.Map, loss LossState) error {
+func (s *Server) saveReceivedLocked(current *clustermap.Map, isLossAcknowledged bool) error {
 	observations, receivedCount := s.addObservations(nil)
+	loss := *s.loss.Load() // It has all that observations has superseded.
+	if isLossAcknowledged {
+		loss = LossState{}
+	}
 	err := s.saveRecordLocked(&Record{CreationID: current.CreationID, Position: current.GetPosition(), Observations: observations, Loss: loss})
 	if err == nil {
 		s.savedCount = receivedCount
