@@ -88,3 +88,7 @@ the first row had 43 µs after uploads of 2 s.
 
 **Reads.** `c97b2a53` pools a call's data and sends 128 KiB at a time instead of 32. With two clusters on the same cores at once, it and the second row above took 0.74, 0.85 and 0.98 of the CPU time for batched reads,
 and 0.97, 0.93 and 0.81 for single ones. Alternating runs with the third row showed no gain beyond their noise. The servers behind the gateway alone spend 140 to 170 µs on a single read, which is about all that bazel-remote needs.
+
+## The cost of the port's limits
+
+Bugs 1350 to 1352 put a `frameMonitor` on the path of every frame.

@@ -49,6 +49,10 @@ const (
 	// KindHandshake and KindHead are for input whose sender is unknown, and must not depend on the share of anonymous requests.
 	KindHandshake
 	KindHead
+	// KindTokenExchange is for a request to STS, which has no sender yet either.
+	KindTokenExchange
+	// KindStream is for what gRPC's transport holds. A sender's unread frames must leave memory to the calls that read them.
+	KindStream
 	// KindLarge or KindListing replaces the kind of a reservation that exceeds smallRequestBytes.
 	KindLarge
 	KindListing
@@ -76,6 +80,22 @@ func (b *Budget) HasSpareMemory() bool { return b.usedBytes.Load() < b.limitByte
 
 // GetWaitingBytes returns the sum of the reservations that wait for more.
 func (b *Budget) GetWaitingBytes() int64 { return b.waitingBytes.Load() }
+
+// WaitForHeadroom waits as a burst does, until the share of sender and kind leaves twice the required memory free, and reports whether it does.
+// It delays new work, so that the sender's requests in progress can grow without a wait.
+func (b *Budget) WaitForHeadroom(sender string, kind Kind) bool {
+	if b.usedBytes.Load() <= b.limitBytes/unsharedDivisor {
+		return true
+	}
+	request := flow.MemoryRequest{Account: flow.MemoryAccount{AccessKey: sender, Kind: uint8(kind)}, Take: func(headroomBytes int64) bool {
+		return b.usedBytes.Load() <= b.limitBytes-2*headroomBytes
+	}}
+	return b.shares.Reserve(b.runtime, request, b.getAdmissionTimeout(request.Account))
+}
+
+func (b *Budget) getAdmissionTimeout(account flow.MemoryAccount) time.Duration {
+	return b.shares.GetAdmissionTimeout(account, int(b.limitBytes/waiterShareDivisor/RequestBytes))
+}
 
 func (b *Budget) takeMemory(byteCount, limitBytes int64) bool {
 	if b.usedBytes.Add(byteCount) > limitBytes {
@@ -128,7 +148,7 @@ func (r *Reservation) selectAccount(byteCount int64) flow.MemoryAccount {
 func (r *Reservation) Grow(byteCount int64) error {
 	var timeout time.Duration
 	if byteCount > SmallBodyBytes && r.isIdentified {
-		timeout = r.budget.shares.GetAdmissionTimeout(r.selectAccount(byteCount), int(r.budget.limitBytes/waiterShareDivisor/RequestBytes))
+		timeout = r.budget.getAdmissionTimeout(r.selectAccount(byteCount))
 	}
 	if !r.ReserveMemory(byteCount, timeout) {
 		return ErrExhausted

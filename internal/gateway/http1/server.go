@@ -18,14 +18,15 @@ import (
 )
 
 const (
-	// pollInterval is the time between the checks of Shutdown, and between attempts to accept or to make room after one has failed.
-	pollInterval = 20 * time.Millisecond
+	// PollInterval is the time between the checks of Shutdown, and between attempts to accept or to make room after one has failed.
+	PollInterval = 20 * time.Millisecond
 	// MinIdleTime is the least time for which a connection is idle before it is closed. A busy
 	// client would send its next request meanwhile, so it gets "Connection: close" instead.
 	MinIdleTime = time.Second
-	// minSilentTime replaces it for a connection that has never sent a byte. silentShareDivisor is the ratio of MaxConnections to many of those.
-	minSilentTime      = 250 * time.Millisecond
-	silentShareDivisor = 4
+	// MinSilentTime replaces it for a connection that has never sent a byte.
+	MinSilentTime = 250 * time.Millisecond
+	// SilentShareDivisor is the ratio of MaxConnections to many of those.
+	SilentShareDivisor = 4
 	// evictionDivisor is the ratio of MaxConnections to the idle connections that are closed at a time to make room.
 	evictionDivisor = 64
 )
@@ -105,17 +106,17 @@ func (s *Server) acceptConnections(listener *eventloop.Listener) {
 			return
 		} else if err != nil { // Such as the limit of open files.
 			s.failureLog.Log(s.logger, slog.LevelWarn, s.loops.Now(), "accepting a client connection failed", "error", err)
-			s.loops.Sleep(pollInterval)
+			s.loops.Sleep(PollInterval)
 			continue
 		}
 		for s.connectionCount.Load() >= int64(s.options.MaxConnections) {
 			if now := s.loops.Now(); now >= nextEvictionTime && s.evictConnections() == 0 {
-				nextEvictionTime = now + pollInterval
+				nextEvictionTime = now + PollInterval
 			}
 			if s.connectionCount.Load() < int64(s.options.MaxConnections+s.options.SpareConnections) || s.isStopping.Load() {
 				break
 			}
-			s.loops.Sleep(pollInterval)
+			s.loops.Sleep(PollInterval)
 		}
 		socket.Serve(s.newConnection(socket))
 	}
@@ -126,7 +127,8 @@ func (s *Server) acceptConnections(listener *eventloop.Listener) {
 // Those that have stalled in a handshake or a head go next.
 func (s *Server) evictConnections() (closedCount int) {
 	maxCount := 1 + s.options.MaxConnections/evictionDivisor
-	if closedCount = s.loops.CloseSilentClients(minSilentTime, maxCount); closedCount > 0 || s.loops.CountSilentClients() > s.options.MaxConnections/silentShareDivisor {
+	closedCount = s.loops.CloseSilentClients(MinSilentTime, maxCount)
+	if closedCount > 0 || s.loops.CountSilentClients() > s.options.MaxConnections/SilentShareDivisor {
 		return closedCount
 	}
 	if closedCount = s.closeUnfinishedConnections(MinIdleTime, maxCount); closedCount > 0 {
@@ -146,7 +148,7 @@ func (s *Server) Shutdown(ctx context.Context) (err error) {
 	if listener := s.listener.Load(); listener != nil {
 		err = listener.Close()
 	}
-	for ; (s.isAccepting.Load() || s.connectionCount.Load() > 0) && ctx.Err() == nil; time.Sleep(pollInterval) {
+	for ; (s.isAccepting.Load() || s.connectionCount.Load() > 0) && ctx.Err() == nil; time.Sleep(PollInterval) {
 		s.loops.CloseIdleClients(MinIdleTime, math.MaxInt)
 	}
 	return errors.Join(err, ctx.Err())

@@ -1,7 +1,6 @@
 package http1
 
 import (
-	"container/list"
 	"sync"
 	"time"
 
@@ -12,32 +11,29 @@ import (
 const (
 	// UnfinishedBytes is the memory that a connection holds while it waits for the rest of its TLS handshake or of a head.
 	UnfinishedBytes = admission.RequestBytes + ReadBufferBytes
-	// maxSkippedCount limits the entries with unread input that one search of an unfinishedList passes over.
-	maxSkippedCount = 16
-	// maxHandshakeGrace is how long a handshake keeps its memory while another waits for it. The other's wait is subtracted, down to minSilentTime.
+	// maxHandshakeGrace is how long a handshake keeps its memory while another waits for it. The other's wait is subtracted, down to MinSilentTime.
 	maxHandshakeGrace = 1500 * time.Millisecond
 	// handshakePollInterval is the time between two attempts of the first handshake that waits for memory.
 	handshakePollInterval = 5 * time.Millisecond
 )
 
-// unfinishedList holds the connections that wait for the rest of a TLS handshake, or those that wait for the rest of a head, the oldest first.
-// Their senders are unknown, so no share can separate them. Instead, the one that has waited longest yields its memory or its connection to a new one.
+// unfinishedList holds the connections that wait for the rest of a TLS handshake, or those that wait for the rest of a head.
 type unfinishedList struct {
 	mutex   sync.Mutex
-	entries list.List
+	entries admission.WaitList[*unfinishedEntry]
 }
 
 // unfinishedEntry is one connection's wait. The list's mutex guards it once it is listed.
 type unfinishedEntry struct {
-	socket    *eventloop.Connection
-	memory    admission.Reservation
-	startedAt time.Time
-	// element is nil after an eviction.
-	element *list.Element
+	socket *eventloop.Connection
+	memory admission.Reservation
+	// waiter is not listed after an eviction.
+	waiter admission.Waiter[*unfinishedEntry]
 }
 
 func (c *Connection) newUnfinishedEntry(kind admission.Kind) *unfinishedEntry {
 	entry := &unfinishedEntry{socket: c.socket, memory: c.server.memory.NewReservation()}
+	entry.waiter.Value = entry
 	_ = entry.memory.IdentifySender("", kind, kind) // An empty reservation exceeds no share.
 	return entry
 }
@@ -48,16 +44,17 @@ func (l *unfinishedList) addEntry(added *unfinishedEntry, minWaitTime, timeout t
 	isReserved := added.memory.ReserveMemory(UnfinishedBytes, 0)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if added.startedAt = time.Now(); !isReserved {
+	now := time.Now()
+	if !isReserved {
 		evicted := l.evictOldestLocked(minWaitTime)
 		if evicted == nil {
 			return false
 		}
 		added.memory, evicted.memory = evicted.memory, added.memory
-		_ = evicted.socket.SetDeadline(added.startedAt)
+		_ = evicted.socket.SetDeadline(now)
 	}
-	_ = added.socket.SetDeadline(added.startedAt.Add(timeout))
-	added.element = l.entries.PushBack(added)
+	_ = added.socket.SetDeadline(now.Add(timeout))
+	l.entries.AddWaiter(&added.waiter)
 	return true
 }
 
@@ -65,11 +62,8 @@ func (l *unfinishedList) addEntry(added *unfinishedEntry, minWaitTime, timeout t
 func (l *unfinishedList) removeEntry(removed *unfinishedEntry) (wasEvicted bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if wasEvicted = removed.element == nil; !wasEvicted {
-		l.entries.Remove(removed.element)
-	}
 	removed.memory.Release()
-	return wasEvicted
+	return !l.entries.RemoveWaiter(&removed.waiter)
 }
 
 // closeOldest closes up to maxCount connections that have waited for minWaitTime, and returns their count.
@@ -88,16 +82,8 @@ func (l *unfinishedList) closeOldest(minWaitTime time.Duration, maxCount int) (c
 
 // evictOldestLocked returns nil if no entry has waited for minWaitTime. It spares one with unread input, which waits for the gateway and not for its client.
 func (l *unfinishedList) evictOldestLocked(minWaitTime time.Duration) *unfinishedEntry {
-	for element, skippedCount := l.entries.Front(), 0; element != nil && skippedCount < maxSkippedCount; element, skippedCount = element.Next(), skippedCount+1 {
-		entry := element.Value.(*unfinishedEntry)
-		if time.Since(entry.startedAt) < minWaitTime {
-			break
-		}
-		if !entry.socket.HasUnreadInput() {
-			l.entries.Remove(element)
-			entry.element = nil
-			return entry
-		}
+	if evicted := l.entries.TakeOldest(minWaitTime, func(entry *unfinishedEntry) bool { return entry.socket.HasUnreadInput() }); evicted != nil {
+		return evicted.Value
 	}
 	return nil
 }
@@ -112,7 +98,7 @@ func (s *Server) admitHandshake(entry *unfinishedEntry) bool {
 		return false
 	}
 	defer s.handshakeTurn.Release(1)
-	for !s.handshakes.addEntry(entry, max(minSilentTime, maxHandshakeGrace-time.Since(arrivedAt)), s.options.HeaderTimeout) {
+	for !s.handshakes.addEntry(entry, max(MinSilentTime, maxHandshakeGrace-time.Since(arrivedAt)), s.options.HeaderTimeout) {
 		if time.Since(arrivedAt) >= s.options.HeaderTimeout || s.isStopping.Load() {
 			return false
 		}
@@ -130,5 +116,5 @@ func (s *Server) closeUnfinishedConnections(minWaitTime time.Duration, maxCount 
 func (l *unfinishedList) countEntries() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.entries.Len()
+	return l.entries.CountWaiters()
 }

@@ -2,6 +2,7 @@ package reapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -25,6 +26,9 @@ import (
 	"tenure/internal/object"
 )
 
+// anonymousSender has the shares of the calls without credentials, apart from those of the S3 port. No principal has a space in its ID.
+const anonymousSender = "anonymous gRPC"
+
 // call is one gRPC call. It implements object.Client.
 type call struct {
 	transfer
@@ -34,6 +38,8 @@ type call struct {
 	cache     bazel.Cache
 	peer      *peer.Peer
 	startedAt time.Time
+	// waiter is listed while the call has neither credentials nor an authorized request.
+	waiter admission.Waiter[*stream]
 	// authentication is the method of the sender's credentials.
 	authentication string
 	// resource is what the access log says about the call.
@@ -54,22 +60,29 @@ func (c *call) IsGone() bool { return c.ctx.Err() != nil }
 // GetInputDelay is 0, since a goroutine's wait for a processor cannot be seen. The gates measure it as latency.
 func (*call) GetInputDelay() time.Duration { return 0 }
 
-func (s *Server) serveCall(_ any, stream grpc.ServerStream) error {
-	ctx := stream.Context()
+func (s *Server) newCall(fullName string, client *peer.Peer) *call {
+	return &call{server: s, method: cmp.Or(s.methods[fullName], s.methods[""]), api: s.service.NewRequest(), peer: client, startedAt: time.Now()}
+}
+
+// refuseStream records a call that has got no stream, and returns its gRPC status.
+func (c *call) refuseStream(err error) error {
+	c.ctx = context.Background()
+	return c.finishCall(err)
+}
+
+func (s *Server) serveCall(_ any, transport grpc.ServerStream) error {
+	ctx := transport.Context()
 	fullName, _ := grpc.Method(ctx)
-	c := &call{server: s, method: s.methods[fullName], api: s.service.NewRequest(), startedAt: time.Now()}
-	if c.method == nil {
-		c.method = s.methods[""]
-	}
-	c.peer, _ = peer.FromContext(ctx)
+	client, _ := peer.FromContext(ctx)
+	c := s.newCall(fullName, client)
 	// The protocol has no request IDs, so a write's first attempt is the gateway's own, however long the call has waited in a socket (R16).
 	c.api.Client, c.api.ArrivedAt = c, s.service.GetClusterTime()
-	c.startTransfer(stream, &c.api.Memory, &s.options.Options, c.startedAt)
+	c.startTransfer(transport, &c.api.Memory)
 	s.counters.RequestsInFlight.Add(1)
 	defer s.counters.RequestsInFlight.Add(-1)
-	defer c.api.Memory.Release()
 	defer c.endTransfer()
 	defer c.cache.ReleaseData()
+	defer c.endAnonymousWait()
 	err := c.admitCall()
 	if err == nil {
 		err = c.method.serve(c)
@@ -79,13 +92,50 @@ func (s *Server) serveCall(_ any, stream grpc.ServerStream) error {
 
 // admitCall makes the decisions that need no message.
 func (c *call) admitCall() error {
-	if err := c.api.Memory.Grow(admission.RequestBytes + streamWindowBytes); err != nil {
-		return err
+	s, budget := c.server, c.server.service.GetMemoryBudget()
+	hasEvicted := !budget.HasSpareMemory() && s.evictAnonymousCalls()
+	err := c.authenticateSender()
+	sender := c.api.GetPrincipal().GetID()
+	if err == nil && sender != "" {
+		c.stream.recordAuthorization()
+		c.stream.monitor.sender.Store(&sender)
+	} else {
+		if sender = anonymousSender; hasEvicted {
+			budget.WaitForHeadroom(sender, admission.KindStream)
+		}
+		c.beginAnonymousWait()
 	}
-	if err := c.authenticateSender(); err != nil {
-		return err
+	// A refusal holds memory too, if its client does not read it.
+	return cmp.Or(err, c.stream.identifySender(sender), c.api.Memory.IdentifySender(sender, admission.KindSmall, admission.KindLarge))
+}
+
+func (c *call) beginAnonymousWait() {
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
+	c.waiter.Value = c.stream
+	c.server.anonymousCalls.AddWaiter(&c.waiter)
+}
+
+func (c *call) endAnonymousWait() {
+	if c.waiter.Value != nil {
+		c.server.mutex.Lock()
+		defer c.server.mutex.Unlock()
+		c.server.anonymousCalls.RemoveWaiter(&c.waiter)
 	}
-	return c.api.AdmitMemory(admission.KindSmall, admission.KindLarge)
+}
+
+// evictAnonymousCalls refuses the calls without credentials whose requests are overdue, and reports whether there was one.
+func (s *Server) evictAnonymousCalls() (hasEvicted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for {
+		evicted := s.anonymousCalls.TakeOldest(http1.MinIdleTime, nil)
+		if evicted == nil {
+			return hasEvicted
+		}
+		evicted.Value.cancel(admission.ErrExhausted)
+		hasEvicted = true
+	}
 }
 
 // getHeader joins the values of a header, as HTTP does.
@@ -124,7 +174,11 @@ func (c *call) openCache(instanceName string, function remote.DigestFunction_Val
 	if c.resource.name = c.cache.Name; function != remote.DigestFunction_UNKNOWN && function != remote.DigestFunction_SHA256 {
 		return bazel.NewInvalidError("the digest function %s is not supported; use SHA256", function)
 	}
-	return c.cache.CheckRule()
+	if err = c.cache.CheckRule(); err == nil {
+		c.endAnonymousWait()
+		c.stream.recordAuthorization()
+	}
+	return err
 }
 
 func (c *call) refuseMethod() error {

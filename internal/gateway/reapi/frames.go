@@ -6,8 +6,23 @@ import (
 	"google.golang.org/grpc/mem"
 )
 
-// maxFrameBytes is the payload of a full DATA frame.
-const maxFrameBytes = 16 << 10
+const (
+	// maxFrameBytes is the payload of a full DATA frame.
+	maxFrameBytes = 16 << 10
+	// frameEntryBytes covers the references to a frame in the transport's queue, in a read and in a stream.
+	frameEntryBytes = 192
+)
+
+// estimateFrameMemory returns what the transport holds for a DATA frame whose payload, with its padding, has length bytes.
+func estimateFrameMemory(length int) int {
+	switch {
+	case mem.IsBelowBufferPoolingThreshold(length):
+		return frameEntryBytes + length + length/8
+	case length <= maxFrameBytes/4:
+		return frameEntryBytes + maxFrameBytes/4
+	}
+	return frameEntryBytes + maxFrameBytes
+}
 
 // framePool is the transport's mem.BufferPool. Unlike the default, it does not clear the buffer of a large frame, which the socket fills at once.
 type framePool struct{ frames sync.Pool }

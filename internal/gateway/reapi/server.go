@@ -1,7 +1,7 @@
 // Package reapi serves the cache of Bazel's Remote Execution API over gRPC: Capabilities, ActionCache, ContentAddressableStorage and ByteStream.
 //
 // Each call runs in a goroutine, which authenticates it, charges each message to the gateway's memory budget before it reads it,
-// and calls package bazel. Only the batches of package api run on the event loops.
+// and calls package bazel. What the transport holds is charged to a stream, which outlives the call. Only the batches of package api run on the event loops.
 package reapi
 
 import (
@@ -13,14 +13,16 @@ import (
 	"time"
 
 	remote "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
-	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
 
 	"tenure/internal/gateway/accesslog"
+	"tenure/internal/gateway/admission"
 	"tenure/internal/gateway/api"
 	"tenure/internal/gateway/http1"
 	"tenure/internal/gateway/traffic"
@@ -48,7 +50,7 @@ const (
 
 // Options configures a Server.
 type Options struct {
-	// Options has TLS, MaxConnections and the timeouts. A connection beyond the limit waits in the listener's backlog.
+	// Options has TLS, MaxConnections and the timeouts.
 	http1.Options
 	// The remaining fields are those of s3.Options.
 	ProxyTerminatesTLS bool
@@ -74,6 +76,10 @@ type Server struct {
 	methods    map[string]*method
 	logger     *slog.Logger
 	failureLog logging.Limiter
+
+	mutex sync.Mutex
+	// anonymousCalls has the calls without credentials that wait for a message.
+	anonymousCalls admission.WaitList[*stream]
 }
 
 // NewServer returns a Server that is ready for Serve, and adds its operations to counters.
@@ -99,31 +105,34 @@ func NewServer(service *api.Service, counters *traffic.Counters, options Options
 	}
 	serverOptions := []grpc.ServerOption{
 		// A generated service would read a whole request before anything could authenticate it or charge its memory.
-		grpc.UnknownServiceHandler(s.serveCall), grpc.ForceServerCodecV2(encodedCodec{}), grpc.InTapHandle(makeCancelable),
+		grpc.UnknownServiceHandler(s.serveCall), grpc.ForceServerCodecV2(encodedCodec{}), grpc.InTapHandle(s.openStream),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes), grpc.NumStreamWorkers(workerCount),
 		grpc.MaxConcurrentStreams(maxStreamCount), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.ConnectionTimeout(options.HeaderTimeout),
-		experimental.BufferPool(new(framePool)), grpc.WriteBufferSize(writeBufferBytes),
+		experimental.BufferPool(new(framePool)), grpc.WriteBufferSize(writeBufferBytes), grpc.ReadBufferSize(0),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: maxIdleTime, Time: time.Minute}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 	}
+	security := insecure.NewCredentials()
 	if options.TLS != nil {
-		serverOptions = append(serverOptions, grpc.Creds(credentials.NewTLS(options.TLS)))
+		security = credentials.NewTLS(options.TLS)
 	}
-	s.server = grpc.NewServer(serverOptions...)
+	s.server = grpc.NewServer(append(serverOptions, grpc.Creds(monitoringCredentials{security, service.GetMemoryBudget()}))...)
 	return s
 }
 
-// cancelKey has the context.CancelCauseFunc of a stream's context, which ends its reads and writes.
-type cancelKey struct{}
-
-func makeCancelable(ctx context.Context, _ *tap.Info) (context.Context, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	return context.WithValue(ctx, cancelKey{}, cancel), nil
+// openStream runs in the transport's reader, before the goroutine of the call starts. It must not wait.
+func (s *Server) openStream(ctx context.Context, info *tap.Info) (context.Context, error) {
+	client, _ := peer.FromContext(ctx)
+	ctx, err := client.AuthInfo.(*frameMonitor).openStream(ctx, info.FullMethodName, info.Header, &s.options.Options)
+	if err != nil {
+		return nil, s.newCall(info.FullMethodName, client).refuseStream(err)
+	}
+	return ctx, nil
 }
 
 // Serve accepts connections until Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	err := s.server.Serve(countingListener{netutil.LimitListener(listener, s.options.MaxConnections), s.counters})
+	err := s.server.Serve(&limitedListener{Listener: listener, table: &connectionTable{maxCount: s.options.MaxConnections, counters: s.counters}})
 	if errors.Is(err, grpc.ErrServerStopped) {
 		return nil
 	}
@@ -135,29 +144,4 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	defer context.AfterFunc(ctx, s.server.Stop)()
 	s.server.GracefulStop()
 	return ctx.Err()
-}
-
-// countingListener counts its open connections.
-type countingListener struct {
-	net.Listener
-	counters *traffic.Counters
-}
-
-type countedConnection struct {
-	net.Conn
-	recordClose func()
-}
-
-func (l countingListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	l.counters.OpenConnections.Add(1)
-	return &countedConnection{connection, sync.OnceFunc(func() { l.counters.OpenConnections.Add(-1) })}, nil
-}
-
-func (c *countedConnection) Close() error {
-	c.recordClose()
-	return c.Conn.Close()
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
@@ -14,7 +13,6 @@ import (
 
 	"tenure/internal/gateway/admission"
 	"tenure/internal/gateway/bazel"
-	"tenure/internal/gateway/http1"
 	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
 )
@@ -22,10 +20,10 @@ import (
 const (
 	// maxMessageBytes admits the largest batch with its framing.
 	maxMessageBytes = bazel.MaxMessageBytes + 4<<20
-	// partBytes is the most input that is read under one deadline. The stream's window opens for all of it at once.
+	// partBytes is the most input that the transport collects for one read. The stream's window opens for all of it at once.
 	partBytes = 1 << 20
-	// smallMessageBytes is the largest output whose transmission is not awaited. A larger transfer gets extraTime.
-	smallMessageBytes = 64 << 10
+	// includedOutputBytes is the response that admission.RequestBytes covers, so that a write which has been applied gets its answer.
+	includedOutputBytes = buffer.Alignment
 )
 
 // messageSource is the stream of grpc-go's transport. Unlike RecvMsg, it reveals a message's length before it buffers the message.
@@ -47,53 +45,39 @@ func (encodedCodec) Unmarshal(mem.BufferSlice, any) error { return errors.ErrUns
 
 // transfer receives and sends the messages of one call, within its memory and the timeouts of HTTP.
 type transfer struct {
-	ctx    context.Context //nolint:containedctx // It is that of stream.
-	stream grpc.ServerStream
-	source messageSource
-	memory *admission.Reservation
-	timer  http1.TransferTimer
-	// stall cancels ctx at the deadline of the current read or write, which extraTime extends.
-	stall     *time.Timer
-	extraTime time.Duration
+	ctx       context.Context //nolint:containedctx // It is that of transport.
+	transport grpc.ServerStream
+	source    messageSource
+	stream    *stream
+	memory    *admission.Reservation
 	// received is the latest message, for which memory has receivedBytes.
 	received      *buffer.Buffer
 	receivedBytes int64
+	// sent is the latest response, for which memory has sentBytes.
+	sent      *sentMessage
+	sentBytes int64
 }
 
-func (t *transfer) startTransfer(stream grpc.ServerStream, memory *admission.Reservation, options *http1.Options, startedAt time.Time) {
-	t.ctx, t.stream, t.memory, t.timer = stream.Context(), stream, memory, http1.NewTransferTimer(t, options, startedAt)
-	t.source = grpc.ServerTransportStreamFromContext(t.ctx).(messageSource)
+func (t *transfer) startTransfer(transport grpc.ServerStream, memory *admission.Reservation) {
+	t.ctx, t.transport, t.memory = transport.Context(), transport, memory
+	t.source, t.stream = grpc.ServerTransportStreamFromContext(t.ctx).(messageSource), t.ctx.Value(streamKey{}).(*stream)
+	t.stream.startCall()
 }
 
 func (t *transfer) endTransfer() {
+	t.releaseReceived()
+	t.stream.finishCall(t.memory, t.sentBytes)
+}
+
+func (t *transfer) releaseReceived() {
 	t.received.Release()
-	t.received = nil
+	t.memory.ReleaseMemory(t.receivedBytes)
+	t.received, t.receivedBytes = nil, 0
 }
 
-// SetReadDeadline implements http1.DeadlineSetter.
-func (t *transfer) SetReadDeadline(deadline time.Time) error {
-	if timeout := time.Until(deadline) + t.extraTime; t.stall != nil {
-		t.stall.Reset(timeout)
-	} else {
-		cancel := t.ctx.Value(cancelKey{}).(context.CancelCauseFunc)
-		t.stall = time.AfterFunc(timeout, func() { cancel(errStalled) })
-	}
-	return nil
-}
-
-// SetWriteDeadline implements http1.DeadlineSetter.
-func (t *transfer) SetWriteDeadline(deadline time.Time) error { return t.SetReadDeadline(deadline) }
-
-// extendTimeout gives the next read or write the time that byteCount take at the lowest rate, since the transport reports no progress within it.
-func (t *transfer) extendTimeout(byteCount int) {
-	t.extraTime = time.Duration(max(0, byteCount-smallMessageBytes)) * time.Second / http1.MinBytesPerSecond
-}
-
-// finishStep follows a read or write of byteCount that has returned err.
-func (t *transfer) finishStep(byteCount int, err error) error {
-	t.stall.Stop()
-	t.timer.EndTransfer(byteCount)
-	switch t.extraTime = 0; {
+// finishWait follows a read or write that has returned err.
+func (t *transfer) finishWait(err error) error {
+	switch t.stream.endWait(); {
 	case err == nil || errors.Is(err, io.EOF):
 		return err
 	case errors.Is(err, io.ErrUnexpectedEOF):
@@ -106,35 +90,41 @@ var errTruncated = bazel.NewInvalidError("the request has ended before its last 
 
 // receiveBytes returns the next message, which is valid until the next call, or io.EOF.
 func (t *transfer) receiveBytes() ([]byte, error) {
-	t.endTransfer()
-	t.memory.ReleaseMemory(t.receivedBytes)
-	t.receivedBytes = 0
+	t.releaseReceived()
 	var header [5]byte // A flag for compression, and the length.
-	_ = t.timer.BeginRead()
-	if err := t.finishStep(0, t.source.ReadMessageHeader(header[:])); err != nil {
+	t.stream.beginWait(waitInput)
+	if err := t.finishWait(t.source.ReadMessageHeader(header[:])); err != nil {
 		return nil, err
 	}
+	t.stream.releaseFrames(len(header))
 	length := int(binary.BigEndian.Uint32(header[1:]))
 	if header[0] != 0 || length > maxMessageBytes {
 		return nil, bazel.NewInvalidError("a message has %d bytes and the compressed flag %d; the limit is %d bytes, uncompressed",
 			length, header[0], maxMessageBytes)
 	}
-	capacity := int64(buffer.GetCapacity(length) + max(0, min(length, partBytes)-streamWindowBytes)) // The second term is for the frames of a part.
+	if t.memory.GetByteCount() == 0 { // The call's work begins.
+		t.stream.monitor.budget.WaitForHeadroom(t.memory.GetSender(), admission.KindSmall)
+		if err := t.memory.Grow(admission.RequestBytes - streamBytes); err != nil {
+			return nil, err
+		}
+	}
+	capacity := int64(buffer.GetCapacity(length))
 	if err := t.memory.Grow(capacity); err != nil {
 		return nil, err
 	}
 	t.received, t.receivedBytes = buffer.Allocate(length), capacity
 	for rest := t.received.Bytes; len(rest) > 0; {
-		t.extendTimeout(min(len(rest), partBytes))
-		_ = t.timer.BeginRead()
+		t.stream.beginWait(waitInput)
 		part, err := t.source.Read(min(len(rest), partBytes))
-		if err = t.finishStep(part.Len(), err); errors.Is(err, io.EOF) {
+		if err = t.finishWait(err); errors.Is(err, io.EOF) {
 			return nil, errTruncated
 		} else if err != nil {
 			return nil, err
 		}
-		rest = rest[part.CopyTo(rest):]
+		count := part.CopyTo(rest)
 		part.Free()
+		t.stream.releaseFrames(count)
+		rest = rest[count:]
 	}
 	return t.received.Bytes, nil
 }
@@ -142,7 +132,7 @@ func (t *transfer) receiveBytes() ([]byte, error) {
 // receiveOnlyMessage is receiveBytes for a method that takes one message.
 func (t *transfer) receiveOnlyMessage() ([]byte, error) {
 	encoded, err := t.receiveBytes()
-	if t.memory.ReleaseMemory(streamWindowBytes); errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) {
 		return nil, errTruncated
 	}
 	return encoded, err
@@ -159,45 +149,56 @@ func (t *transfer) receiveRequest(message proto.Message) error {
 
 // sentMessage is the mem.BufferPool of one message, to which the transport returns it after its transmission.
 type sentMessage struct {
-	data *buffer.Buffer
-	// sent is nil unless the call waits.
-	sent chan struct{}
+	data   *buffer.Buffer
+	stream *stream
+	freed  chan struct{}
 }
 
 func (*sentMessage) Get(length int) *[]byte { return new(make([]byte, length)) }
 
 func (m *sentMessage) Put(*[]byte) {
-	if m.data.Release(); m.sent != nil {
-		close(m.sent)
-	}
+	m.data.Release()
+	m.stream.replaceOutput(m, nil)
+	close(m.freed)
 }
 
-// sendMessage returns once message is queued. It waits until a large one is transmitted, so that it stays charged for that long.
+// sendMessage returns once message is queued. It first waits until the transport has freed the previous one.
 func (t *transfer) sendMessage(message proto.Message) error {
+	if err := t.waitUntilSent(); err != nil {
+		return err
+	}
 	size := proto.Size(message)
 	capacity := int64(buffer.GetCapacity(size))
-	if size > smallMessageBytes {
-		if err := t.memory.Grow(capacity); err != nil {
+	if capacity > max(t.sentBytes, includedOutputBytes) { // A download keeps the memory of its first chunk.
+		if err := t.memory.Grow(capacity - t.sentBytes); err != nil {
 			return err
 		}
-		defer t.memory.ReleaseMemory(capacity)
+		t.sentBytes = capacity
 	}
-	output := &sentMessage{data: buffer.Allocate(size)}
+	output := &sentMessage{data: buffer.Allocate(size), stream: t.stream, freed: make(chan struct{})}
 	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(output.data.Bytes[:0], message)
 	if err != nil {
 		return fmt.Errorf("encode a response: %w", err)
 	}
-	if size > smallMessageBytes {
-		output.sent = make(chan struct{})
+	t.sent = output
+	t.stream.replaceOutput(nil, output)
+	t.stream.beginWait(waitOutput)
+	err = t.transport.SendMsg(mem.NewBuffer(&encoded, output))
+	if err != nil || t.stream.transportContext.Err() != nil { // The transport never frees a message that it gets after the end of its stream.
+		t.stream.replaceOutput(output, nil)
 	}
-	t.extendTimeout(size)
-	_ = t.timer.BeginWrite()
-	if err = t.stream.SendMsg(mem.NewBuffer(&encoded, output)); err == nil && output.sent != nil {
-		select {
-		case <-output.sent:
-		case <-t.ctx.Done():
-			err = t.ctx.Err()
-		}
+	return t.finishWait(err)
+}
+
+func (t *transfer) waitUntilSent() error {
+	if t.sent == nil {
+		return nil
 	}
-	return t.finishStep(size, err)
+	t.stream.beginWait(waitOutput)
+	select {
+	case <-t.sent.freed:
+		return t.finishWait(nil)
+	case <-t.ctx.Done():
+		return t.finishWait(t.ctx.Err())
+	}
 }

@@ -133,7 +133,7 @@ func (c *call) writeStream() error {
 func (c *call) storeSmallBlob(name resourceName, source *uploadReader) (object.ETag, error) {
 	size := name.digest.GetSizeBytes()
 	data, err := source.readAll(size)
-	if c.api.Memory.ReleaseMemory(streamWindowBytes); err == nil && name.isCompressed {
+	if err == nil && name.isCompressed {
 		if err = c.api.Memory.Grow(size); err == nil {
 			data, err = decompressBuffer(data, size)
 		}

@@ -36,6 +36,8 @@ func (r *request) admitMemory(followsRefusal bool) error {
 	}
 	if r.operation.permission == permitList {
 		largeKind = admission.KindListing
+	} else if r.operation.isSTS() {
+		smallKind, largeKind = admission.KindTokenExchange, admission.KindTokenExchange
 	}
 	return r.api.AdmitMemory(smallKind, largeKind)
 }

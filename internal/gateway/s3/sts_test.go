@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/gateway/admission"
 	"tenure/internal/gateway/sts"
 )
 
@@ -24,4 +25,13 @@ func TestChunkedSTSRequestIsRefusedAtItsLimit(t *testing.T) {
 	unfinished := f.openConnection().sendText(head + encodeChunk(2*sts.MaxRequestBytes))
 	require.NoError(t, unfinished.SetReadDeadline(time.Now().Add(30*time.Second)))
 	require.Contains(t, unfinished.readReply().body, "<Code>ValidationError</Code><Message>The body exceeds 65536 bytes.")
+}
+
+func TestAnonymousRequestsCannotTakeTheMemoryOfSTS(t *testing.T) {
+	const limitBytes, body = 16 << 20, "Action=GetCallerIdentity"
+	f := startFixture(t, func(options *testOptions) { options.MaxBufferedBytes = limitBytes })
+	f.takeMemory(limitBytes / 4)
+	f.fillShare("", admission.KindSmall, limitBytes*5/8)
+	reply := f.openConnection().sendText(fmt.Sprintf("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", len(body), body)).readReply()
+	require.Contains(t, reply.body, "<Code>MissingAuthenticationToken</Code>")
 }
