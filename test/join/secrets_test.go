@@ -174,7 +174,7 @@ func TestSecretsRotateWhileTheClusterServes(t *testing.T) {
 	f.writeSecret("tls.authority", f.readFile(f.directory, "tls.authority")+f.readFile(f.otherDirectory, "tls.authority"))
 	bothAuthorities := f.readFile(f.directory, "tls.authority")
 	f.replaceSecrets("s3.secret_key", "monitoring.password")
-	require.Regexp(t, "gateway-1 runs with another version of the configuration: s3.secret_key", f.runCommand("status"))
+	require.Regexp(t, "gateway-1 runs with another version of the configuration: monitoring.password .*s3.secret_key .*tls.authority", f.runCommand("status"))
 	f.restartInTurn()
 	require.Equal(t, http.StatusForbidden, f.readObject(oldAdministrator))
 	_, err := f.runAsViewer(f.Config.Monitoring.Password, "status")

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/node/config"
 	"tenure/internal/node/telemetry"
 )
 
@@ -58,4 +59,22 @@ func TestStatusHasNoDigestOfASecret(t *testing.T) {
 	require.Contains(t, content, "gateway-1 runs with another version of the configuration: s3.secret_key")
 	require.NotContains(t, content, gateway.report.Settings["s3.secret_key"])
 	require.NotContains(t, content, f.settings.ListSettings(gateway.Node)["s3.secret_key"])
+}
+
+func TestStatusReportsAMissedRotationWithoutADigest(t *testing.T) {
+	f := newFixture(t, getThreeHostShape())
+	f.settings.TLS = config.TLS{Enabled: true, Authority: "authority\n", Certificate: "certificate\n"}
+	server := f.getNode("storage-1")
+	for key, value := range map[string]*string{
+		"monitoring.password": &f.settings.Monitoring.Password, "tls.authority": &f.settings.TLS.Authority, "tls.certificate": &f.settings.TLS.Certificate,
+	} {
+		server.report.Settings = f.settings.ListSettings(server.Node)
+		*value += "replaced"
+		require.Contains(t, f.buildStatus().FormatProblems(), "storage-1 runs with another version of the configuration: "+key+" differs from that of this file;")
+		delete(server.report.Settings, key)
+		require.True(t, f.buildStatus().Healthy, "a node of the previous release does not report %s", key)
+	}
+	server.report.Settings = f.settings.ListSettings(server.Node)
+	f.settings.TLS.Authority += "\r\n"
+	require.True(t, f.buildStatus().Healthy, "a secret's file ignores white space")
 }

@@ -17,7 +17,9 @@ func listReaders(key string) []Role {
 		return nil
 	case key == "cluster.id" || key == "cluster.secret" || key == "cluster.shard_count": // The handshake or the map verifies these.
 		return nil
-	case key == "cluster.backend":
+	case key == "tls.enabled" || key == "tls.key" || key == "monitoring.log_level": // The handshake verifies the first two, and no peer depends on the last.
+		return nil
+	case key == "cluster.backend" || strings.HasPrefix(key, "monitoring.") || strings.HasPrefix(key, "tls."):
 		return GetRoles()
 	case key == "cluster.repair_rate" || key == "cluster.scrub_period":
 		return []Role{RoleStorage, RoleBackend}
@@ -33,7 +35,11 @@ func listReaders(key string) []Role {
 // clients and other nodes. Equal values have equal text, and a secret is replaced by its digest.
 func (c *Config) ListSettings(node Node) map[string]string {
 	settings := map[string]string{"node.role": string(node.Role), "node.host": node.Host, "node.zone": node.Zone}
-	for table, values := range map[string]any{"cluster": c.Cluster, "s3": c.S3, "collection": c.Collection} {
+	tables := map[string]any{"cluster": c.Cluster, "s3": c.S3, "collection": c.Collection, "monitoring": c.Monitoring}
+	if c.TLS.Enabled {
+		tables["tls"] = TLS{Authority: normalizeSecret(c.TLS.Authority), Certificate: normalizeSecret(c.TLS.Certificate)}
+	}
+	for table, values := range tables {
 		for field, value := range reflect.ValueOf(values).Fields() {
 			if key := table + "." + getKeyName(field); slices.Contains(listReaders(key), node.Role) {
 				settings[key] = formatSetting(key, value.Interface())
