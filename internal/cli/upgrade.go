@@ -25,7 +25,7 @@ func newUpgradeStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show each node's release, and the next step of an upgrade", Args: requireArguments(0)}
 	useJSON := addJSONFlag(command)
 	return bindAdminAction(command, func(c adminContext) (err error) {
-		status := c.ReadStatus()
+		status := c.ReadUpgradeStatus()
 		if status.Upgrade.ActiveVersion == 0 {
 			err = errors.New("the active cluster version is unknown: " + status.Upgrade.NextStep)
 		}
@@ -120,7 +120,7 @@ Clients see no error. If it is interrupted, run it again.`,
 }
 
 func checkFinalization(c adminContext, absentNames []string) (*admin.Status, error) {
-	status := c.ReadStatus()
+	status := c.ReadUpgradeStatus()
 	for _, name := range absentNames {
 		if status.FindNode(name) == nil {
 			return nil, fmt.Errorf("--absent: the cluster has no node %q", name)

@@ -90,10 +90,24 @@ func (f *fixture) installRelease(p *process, installed release) {
 	p.Command = slices.Concat(installed.command, []string{string(p.Role), "--config", f.ConfigPath, "--name", p.Name})
 }
 
+func (f *fixture) newCommand(program release, arguments []string) *exec.Cmd {
+	line := slices.Concat(program.command, arguments, []string{"--config", f.ConfigPath})
+	return exec.CommandContext(f.t.Context(), line[0], line[1:]...)
+}
+
+// startCommand returns a function that kills the command.
+func (f *fixture) startCommand(program release, arguments ...string) (stopCommand func()) {
+	command := f.newCommand(program, arguments)
+	require.NoError(f.t, command.Start())
+	return func() {
+		require.NoError(f.t, command.Process.Kill())
+		require.ErrorContains(f.t, command.Wait(), "killed")
+	}
+}
+
 // runCommand returns the standard output. The error includes the standard error.
 func (f *fixture) runCommand(program release, arguments ...string) (string, error) {
-	line := slices.Concat(program.command, arguments, []string{"--config", f.ConfigPath})
-	output, err := exec.CommandContext(f.t.Context(), line[0], line[1:]...).Output()
+	output, err := f.newCommand(program, arguments).Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		err = fmt.Errorf("tenure %q: %w: %s", arguments, err, exit.Stderr)
 	}

@@ -73,7 +73,10 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	reversed := slices.Clone(order)
 	slices.Reverse(reversed)
 	state.exchangeState()
-	require.Contains(t, f.readUpgrade(f.next).NextStep, "none")
+	require.Contains(t, f.readUpgrade(f.previous).NextStep, "none")
+	require.Contains(t, f.readUpgrade(f.next).NextStep, "with the new release")
+	f.requireRefusal(f.next, "with the new release", "upgrade", "finalize", "--yes")
+	require.NotContains(t, f.requireCommand(f.next, "status"), "unfinished")
 	f.waitForVersionMetrics(f.previous.maxVersion, f.previous)
 
 	verifier.RecordEvent("forward")
@@ -144,18 +147,20 @@ func TestNodesOfOtherReleasesRefuseWithTheStepToTake(t *testing.T) {
 	f.StartAll()
 	f.requireRefusal(f.next, "restart gateway-2 with the new release", "upgrade", "finalize", "--yes")
 
-	// The old gateway is paused with open connections, and two servers are down.
+	// The old gateway is paused with open connections, two servers are down, and an old command waits for a stop that is never safe.
+	stopOldCommand := f.startCommand(f.previous, "status", "--safe-to-stop", "backend-1", "--safe-to-stop", "backend-2", "--wait", "1h")
 	gateway.Pause()
 	storage.Kill()
 	backend.Kill()
 	f.requireRefusal(f.next, "gateway-2, storage-3 and backend-3 is unknown", "upgrade", "finalize", "--yes")
 	finalize := []string{"upgrade", "finalize", "--yes", "--absent", gateway.Name, "--absent", storage.Name, "--absent", backend.Name}
 	f.requireRefusal(f.next, "of an older release is connected from", finalize...)
-	gateway.Kill()
+	stopOldCommand()
 	f.WaitForState("the upgrade is finalized", func() (bool, any) {
 		_, err := f.runCommand(f.next, finalize...)
 		return err == nil, err
 	})
+	gateway.Kill()
 	f.requireFormat(f.next.maxVersion, storage, backend)
 
 	f.requireRefusal(f.previous, "this release is too old", "key", "list")

@@ -43,7 +43,7 @@ func (s *snapshot) buildStatus() *Status {
 	status.addRolesAndHosts()
 	status.addProblems(s)
 	status.addZoneWarning()
-	status.addUpgrade(s.current)
+	status.addUpgrade(s.current, s.minTargetVersion)
 	status.addBackup(s.current)
 	status.addStopAdvice(s)
 	status.Healthy = len(status.Problems) == 0

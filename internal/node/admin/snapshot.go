@@ -14,6 +14,7 @@ import (
 	"tenure/internal/metadata/collector"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/node/config"
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/storagerpc"
@@ -47,6 +48,8 @@ type snapshot struct {
 	usage       *collector.Usage
 	nodes       []nodeSnapshot
 	probesDisks bool
+	// minTargetVersion is a lower bound of Upgrade.TargetVersion.
+	minTargetVersion clusterversion.Version
 }
 
 type nodeSnapshot struct {
@@ -61,12 +64,19 @@ type nodeSnapshot struct {
 }
 
 // ReadStatus asks the controller and every node. It reports failures to answer as problems.
-func (c *Client) ReadStatus() *Status { return c.readStatus(true) }
+func (c *Client) ReadStatus() *Status { return c.readSnapshot(true).buildStatus() }
+
+// ReadUpgradeStatus is ReadStatus in which Upgrade.TargetVersion is at least this binary's highest version, even if no node that answers has it.
+func (c *Client) ReadUpgradeStatus() *Status {
+	s := c.readSnapshot(true)
+	s.minTargetVersion = c.Endpoint.GetClusterVersion().GetSupported().Max
+	return s.buildStatus()
+}
 
 // ReadProgress is ReadStatus for a caller that polls for a long time. It makes no server probe its disk, so its advice on stops may be seconds old.
-func (c *Client) ReadProgress() *Status { return c.readStatus(false) }
+func (c *Client) ReadProgress() *Status { return c.readSnapshot(false).buildStatus() }
 
-func (c *Client) readStatus(probesDisks bool) *Status {
+func (c *Client) readSnapshot(probesDisks bool) *snapshot {
 	s := c.newSnapshot()
 	s.probesDisks = probesDisks
 	s.controller, s.controllerErr = c.readControllerStatus()
@@ -78,7 +88,7 @@ func (c *Client) readStatus(probesDisks bool) *Status {
 	s.addUnconfiguredNodes(c.Roster.ReadList().Entries)
 	// The probes come last, so that advice to stop a node accounts for failures that the controller has not noticed yet.
 	c.probeNodes(s)
-	return s.buildStatus()
+	return s
 }
 
 func (c *Client) readControllerStatus() (*controllerrpc.Status, error) {

@@ -15,7 +15,7 @@ import (
 type Upgrade struct {
 	// ActiveVersion is 0 if neither the map nor a node has told it.
 	ActiveVersion clusterversion.Version `json:"active_version"`
-	// TargetVersion is the highest that a node supports. It exceeds ActiveVersion during an upgrade.
+	// TargetVersion is the highest that a node supports, or the caller of ReadUpgradeStatus. It exceeds ActiveVersion during an upgrade.
 	TargetVersion clusterversion.Version `json:"target_version"`
 	// OldNodes names the nodes that do not support TargetVersion. UnknownNodes names those that do not answer, unless they are drained.
 	OldNodes     []string `json:"old_nodes"`
@@ -34,8 +34,8 @@ func (u *Upgrade) IsUnfinished() bool {
 }
 
 // addUpgrade follows markDrains and markBackendStates. current may be nil.
-func (s *Status) addUpgrade(current *clustermap.Map) {
-	upgrade := Upgrade{OldNodes: []string{}, UnknownNodes: []string{}, OldPeerHosts: []string{}, LaggingNodes: []string{}}
+func (s *Status) addUpgrade(current *clustermap.Map, minTargetVersion clusterversion.Version) {
+	upgrade := Upgrade{TargetVersion: minTargetVersion, OldNodes: []string{}, UnknownNodes: []string{}, OldPeerHosts: []string{}, LaggingNodes: []string{}}
 	if current != nil {
 		upgrade.ActiveVersion = current.ClusterVersion
 	}

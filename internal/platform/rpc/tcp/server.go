@@ -36,6 +36,8 @@ type serverConnection struct {
 	freeResponders []responder
 	clock          remoteClock
 	lane           rpc.Lane
+	// olderPeer belongs to the reader, and is nil unless Transport.olderPeers has the connection.
+	olderPeer *olderPeer
 }
 
 // serveConnection does not wait. It gives accepted to the serving loop that has the fewest connections.
@@ -63,7 +65,11 @@ func (t *Transport) serveConnection(accepted *net.TCPConn) {
 
 func (c *serverConnection) openStream() (*stream, error) {
 	defer c.transport.handshakeCount.Add(-1)
-	return c.transport.openStream(c.socket, sideServer, c.transport.options.getOwnDestination())
+	opened, err := c.transport.openStream(c.socket, sideServer, c.transport.options.getOwnDestination())
+	if older, isOlder := c.transport.olderPeers.Load(c.socket); isOlder {
+		c.olderPeer = older.(*olderPeer)
+	}
+	return opened, err
 }
 
 func (c *serverConnection) allocateAttachment(size int) *buffer.Buffer {
@@ -89,6 +95,9 @@ func (c *serverConnection) fail(cause error) {
 // handleFrame passes a request to its handler.
 func (c *serverConnection) handleFrame(request frame) error {
 	now := c.transport.getTime()
+	if c.olderPeer != nil {
+		c.olderPeer.activeAt.Store(int64(now))
+	}
 	if request.tag == tagClock {
 		isFirst := !c.clock.isKnown
 		if c.clock.recordFrame(request.time, now); isFirst {

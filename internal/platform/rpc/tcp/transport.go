@@ -145,7 +145,7 @@ type Transport struct {
 	// acceptedCounts holds the number of accepted connections of each loop.
 	acceptedCounts [sched.MaxLoopCount]atomic.Int64
 	handshakeCount atomic.Int64
-	// olderPeers has the host of each accepted connection whose peer supports only lower versions, by *eventloop.Connection.
+	// olderPeers has each *olderPeer, by *eventloop.Connection.
 	olderPeers  sync.Map
 	dialLimiter *rate.Limiter
 	resolver    resolver

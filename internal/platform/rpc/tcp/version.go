@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/eventloop"
@@ -12,10 +14,23 @@ import (
 // GetClusterVersion implements rpc.Transport.
 func (t *Transport) GetClusterVersion() *clusterversion.Tracker { return t.options.ClusterVersion }
 
-// ListOlderPeers returns the sorted IP addresses of the processes that are connected to this one, and do not support its highest version.
+// olderPeerTimeout is the silence after which an older peer counts as stopped. A process that hangs or has lost power leaves its connections open.
+const olderPeerTimeout = 5 * time.Second
+
+// olderPeer describes an accepted connection whose peer supports only lower versions.
+type olderPeer struct {
+	host string
+	// activeAt is the Transport.getTime of the handshake or the latest frame.
+	activeAt atomic.Int64
+}
+
+// ListOlderPeers returns the sorted IP addresses of the processes that have called this one within olderPeerTimeout, are still connected,
+// and do not support its highest version.
 func (t *Transport) ListOlderPeers() (hosts []string) {
-	for _, host := range t.olderPeers.Range {
-		hosts = append(hosts, host.(string))
+	for _, value := range t.olderPeers.Range {
+		if peer := value.(*olderPeer); t.getTime()-time.Duration(peer.activeAt.Load()) < olderPeerTimeout {
+			hosts = append(hosts, peer.host)
+		}
 	}
 	slices.Sort(hosts)
 	return slices.Compact(hosts)
@@ -25,8 +40,10 @@ func (t *Transport) acceptOffer(socket *eventloop.Connection, local side, peer c
 	versions := t.options.ClusterVersion
 	err := versions.AcceptOffer(peer)
 	if err == nil && local == sideServer && peer.Supported.Max < versions.GetSupported().Max {
-		host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
-		t.olderPeers.Store(socket, host)
+		older := &olderPeer{}
+		older.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
+		older.activeAt.Store(int64(t.getTime()))
+		t.olderPeers.Store(socket, older)
 	}
 	return err
 }

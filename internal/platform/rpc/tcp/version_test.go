@@ -85,6 +85,19 @@ func TestPreviousReleaseHandlesNoFrameOfTheNextVersion(t *testing.T) {
 	require.Eventually(t, func() bool { return len(finalized.transport.ListOlderPeers()) == 0 }, testTimeout, time.Millisecond)
 }
 
+func TestSilentPeerOfThePreviousReleaseIsNotListed(t *testing.T) {
+	caller, callee := startVersionedNode(t, previousVersion), startVersionedNode(t, nextVersion)
+	for range 2 {
+		_, err := caller.callNode(callee)
+		require.NoError(t, err)
+		require.NotEmpty(t, callee.transport.ListOlderPeers())
+		for _, peer := range callee.transport.olderPeers.Range {
+			peer.(*olderPeer).activeAt.Add(-int64(olderPeerTimeout))
+		}
+		require.Empty(t, callee.transport.ListOlderPeers())
+	}
+}
+
 func TestVersionOfAnotherClusterHasNoEffect(t *testing.T) {
 	for _, adjust := range []func(*Options){
 		func(options *Options) { options.ClusterID = "restored" }, func(options *Options) { options.Secret = []byte("other") },
