@@ -106,11 +106,27 @@ func (f *sourceFlags) isUsed() (bool, error) {
 	return flags.Changed("from"), nil
 }
 
+// parseLocalTime refuses a text that needs the machine's zone if that is unknown. Package time takes a TZ that names no zone file for UTC.
+func parseLocalTime(text string) (time.Time, error) {
+	now, zoneName := time.Now(), strings.TrimPrefix(os.Getenv("TZ"), ":")
+	moment, err := archiverestore.ParseTime(text, now)
+	if time.Local.String() == "UTC" && !slices.Contains([]string{"", "UTC", "UTC0"}, zoneName) {
+		// A text without a zone is another instant at this offset, which is the highest, so it is not refused as one of the future.
+		if shifted, _ := archiverestore.ParseTime(text, now.In(time.FixedZone("", 14*60*60))); !shifted.Equal(moment) {
+			return moment, fmt.Errorf("%q has no zone, and TZ=%q names no zone file; add an offset such as +02:00, or UTC", text, zoneName)
+		}
+	}
+	return moment, err
+}
+
 // openSource returns the archive, and the moment of --at, which is zero for the newest restore point.
 func (f *sourceFlags) openSource() (source *archiverestore.Source, moment time.Time, err error) {
 	if f.command.Flags().Changed("at") {
-		if moment, err = archiverestore.ParseTime(f.timeText, time.Now()); err != nil {
+		if moment, err = parseLocalTime(f.timeText); err != nil {
 			return nil, moment, fmt.Errorf("--at %w", err)
+		}
+		if formatted := moment.UTC().Format(archiverestore.TimeLayout); !moment.IsZero() && formatted != f.timeText {
+			fmt.Fprintf(f.command.ErrOrStderr(), "--at %q is %s\n", f.timeText, formatted)
 		}
 	}
 	location, err := f.getLocation()

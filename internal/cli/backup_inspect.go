@@ -169,6 +169,9 @@ It names each file that is missing, truncated or damaged, and then fails.`,
 			fmt.Fprintf(output, "Intact restore points: %d, the newest at %s. Read %s of bodies in %.1f s.\n", len(intact),
 				archiverestore.FormatPointTime(intact[len(intact)-1]), formatByteCount(verification.BodyBytes.Load()), time.Since(startTime).Seconds())
 		}
+		if expiredCount := len(ids) - len(intact) - len(damaged); expiredCount > 0 {
+			fmt.Fprintf(output, "Restore points that have expired during the check: %d.\n", expiredCount)
+		}
 		if len(damaged) > 0 {
 			return fmt.Errorf("%s is damaged: %d of %d restore points, from %s to %s, cannot be restored in full", source.URL, len(damaged), len(ids),
 				archiverestore.FormatPointTime(damaged[0]), archiverestore.FormatPointTime(damaged[len(damaged)-1]))

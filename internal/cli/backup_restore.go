@@ -15,6 +15,7 @@ import (
 
 	"tenure/internal/archive"
 	"tenure/internal/archive/store"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway/s3"
 	"tenure/internal/node/archiverestore"
 	"tenure/internal/object"
@@ -24,8 +25,10 @@ import (
 type prefixRestoreCommand struct {
 	from                  *sourceFlags
 	isInPlace, overwrites bool
-	confirm               func(adminContext, string) error
-	options               archiverestore.PrefixOptions
+	// writtenBefore is the cluster time from which --overwrite keeps a version, or 0 until that is known.
+	writtenBefore clustermap.ClusterTime
+	confirm       func(adminContext, string) error
+	options       archiverestore.PrefixOptions
 
 	source *archiverestore.Source
 	point  *archive.Point
@@ -41,7 +44,7 @@ func newBackupRestoreCommand() *cobra.Command {
 The default of --from is the archive of the cluster's backup.
 
 It creates the keys that are absent, lists those that differ, and deletes nothing.
-Each write is conditional, so it never replaces a version that it has not seen.
+--overwrite prints a cluster time, and keeps every version that is written from then on.
 The target's write rules and quota apply. A target that does not exist is created,
 without rules or limits. To resume, repeat the command with the same restore point.`,
 		Example: `  tenure backup restore --at "20 minutes ago" packages/npm/ --in-place --dry-run
@@ -53,6 +56,7 @@ without rules or limits. To resume, repeat the command with the same restore poi
 	flags.StringVar(&r.options.Target, "to-bucket", "", "the bucket that gets the objects, under their own keys")
 	flags.BoolVar(&r.isInPlace, "in-place", false, "restore into the bucket of the same name")
 	flags.BoolVar(&r.overwrites, "overwrite", false, "also replace the keys that differ, after a confirmation")
+	flags.Int64Var((*int64)(&r.writtenBefore), "written-before", 0, "to resume an --overwrite: the cluster time that it has printed")
 	flags.BoolVar(&r.options.IsDryRun, "dry-run", false, "list what would be written, and change nothing")
 	flags.IntVar(&r.options.Concurrency, "concurrency", archiverestore.DefaultConcurrency, "objects in flight")
 	flags.Lookup("yes").Usage = "overwrite without asking"
@@ -75,6 +79,8 @@ func (r *prefixRestoreCommand) selectObjects(argument string) (err error) {
 		return errors.New("pass either --to-bucket NAME or --in-place")
 	case !r.from.command.Flags().Changed("at"):
 		return fmt.Errorf("pass --at with a time before the loss, such as %s; 'tenure backup list' shows the restore points", archiverestore.TimeExamples)
+	case r.from.command.Flags().Changed("written-before") && (!r.overwrites || r.writtenBefore <= 0):
+		return fmt.Errorf("--written-before %d needs --overwrite, and the cluster time that an earlier one has printed", r.writtenBefore)
 	case r.options.Concurrency < 1:
 		return fmt.Errorf("--concurrency is %d, expected at least 1", r.options.Concurrency)
 	}
@@ -94,11 +100,11 @@ func (r *prefixRestoreCommand) restoreObjects(ctx context.Context, c adminContex
 		return err
 	}
 	fmt.Fprintf(c.progress, "Restore point %s of cluster %s\n", pointTime, r.source.Header.ClusterID)
-	if hasObjects, err := archiverestore.NewPrefixRestore(ctx, c.Client, r.source, r.point, r.options).HasObjects(ctx); err != nil {
+	if r.writtenBefore > current.ClusterTime {
+		return fmt.Errorf("--written-before %d is in the future: the cluster time is %d", r.writtenBefore, current.ClusterTime)
+	}
+	if err := r.prepareRestore(ctx, c); err != nil {
 		return err
-	} else if !hasObjects {
-		return fmt.Errorf("bucket %q had no key that starts with %q at %s; check the prefix, or pass an earlier --at",
-			r.options.Bucket.Name, r.options.Prefix, pointTime)
 	}
 	if current.FindBucketByName(r.options.Target) == nil {
 		if err := r.createTarget(c); err != nil {
@@ -118,14 +124,47 @@ func (r *prefixRestoreCommand) restoreObjects(ctx context.Context, c adminContex
 	if errors.Is(err, archiverestore.ErrPointExpired) {
 		return err
 	} else if err != nil {
-		return fmt.Errorf("%w; to resume, repeat the command with --at %s", err, pointTime)
+		return fmt.Errorf("%w%s", err, r.describeResumption())
 	} else if count := restore.Counts[archiverestore.OutcomeFailed].Load(); count > 0 {
-		return fmt.Errorf("the restore is incomplete: see the lines that start with \"failed\" (%d)", count)
+		return fmt.Errorf("the restore is incomplete: see the lines that start with \"failed\" (%d)%s", count, r.describeResumption())
 	}
 	if restore.Counts[archiverestore.OutcomeDifferent].Load() > 0 && !r.overwrites {
 		fmt.Fprintln(r.output, "The keys that differ keep their present versions. --overwrite replaces them.")
+	} else if restore.Counts[archiverestore.OutcomeDifferent].Load() > 0 {
+		fmt.Fprintln(r.output, "The keys that differ were written after the restore began, and keep their present versions.")
 	}
 	return nil
+}
+
+// prepareRestore checks that the prefix has objects, pins their restore point, and takes the time of an --overwrite.
+func (r *prefixRestoreCommand) prepareRestore(ctx context.Context, c adminContext) error {
+	restore := archiverestore.NewPrefixRestore(ctx, c.Client, r.source, r.point, r.options)
+	hasObjects, err := restore.HasObjects(ctx)
+	if err == nil && !hasObjects {
+		return fmt.Errorf("bucket %q had no key that starts with %q at %s; check the prefix, or pass an earlier --at",
+			r.options.Bucket.Name, r.options.Prefix, archiverestore.FormatPointTime(r.point.GetID()))
+	} else if err != nil || r.options.IsDryRun {
+		return err
+	}
+	if err := restore.KeepPoint(); err != nil || !r.overwrites || r.writtenBefore != 0 {
+		return err
+	}
+	if r.writtenBefore, err = archiverestore.WaitForNextClusterTime(ctx, c.Client); err == nil {
+		fmt.Fprintf(c.progress, "Versions that are written from now on stay. To keep them when you resume, add --written-before %d\n", r.writtenBefore)
+	}
+	return err
+}
+
+// describeResumption returns the end of an error message.
+func (r *prefixRestoreCommand) describeResumption() string {
+	if r.options.IsDryRun {
+		return ""
+	}
+	advice := "; to resume, repeat the command with --at " + archiverestore.FormatPointTime(r.point.GetID())
+	if r.overwrites {
+		advice += fmt.Sprintf(" --written-before %d", r.writtenBefore)
+	}
+	return advice + r.source.DescribePin()
 }
 
 func (r *prefixRestoreCommand) createTarget(c adminContext) error {
@@ -149,8 +188,11 @@ func (r *prefixRestoreCommand) approveOverwrites(ctx context.Context, c adminCon
 	if !r.overwrites {
 		return nil
 	}
+	isEarlier := func(_ string, current *object.Object) bool {
+		return current.WrittenAt < cmp.Or(r.writtenBefore, clustermap.EndOfTime)
+	}
 	if isConfirmed, _ := r.from.command.Flags().GetBool("yes"); isConfirmed || r.options.IsDryRun {
-		r.options.MayOverwrite = func(string, object.ETag) bool { return true }
+		r.options.MayOverwrite = isEarlier
 		return nil
 	}
 	hashVersion := func(key string, tag object.ETag) xxh3.Uint128 { return xxh3.HashString128(tag.String() + " " + key) }
@@ -164,7 +206,9 @@ func (r *prefixRestoreCommand) approveOverwrites(ctx context.Context, c adminCon
 	if _, err := r.runPass(ctx, c, listing); err != nil || len(isListed) == 0 {
 		return err
 	}
-	r.options.MayOverwrite = func(key string, tag object.ETag) bool { return isListed[hashVersion(key, tag)] }
+	r.options.MayOverwrite = func(key string, current *object.Object) bool {
+		return isEarlier(key, current) && isListed[hashVersion(key, current.ETag)]
+	}
 	return r.confirm(c, fmt.Sprintf("This replaces the present versions of the listed keys (%d) in bucket %q.", len(isListed), r.options.Target))
 }
 

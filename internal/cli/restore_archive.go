@@ -63,7 +63,8 @@ func restoreCluster(ctx context.Context, from *sourceFlags, settings *config.Con
 		} else if errors.Is(err, archiverestore.ErrDamagedBody) {
 			err = fmt.Errorf("%w. With --accept-damage, such objects are restored as lost", err)
 		}
-		return fmt.Errorf("%w. The cluster serves no key yet: repeat the command to continue, or empty the data directories to choose another restore point", err)
+		return fmt.Errorf("%w. The cluster serves no key yet: repeat the command to continue, or empty the data directories to choose another restore point%s",
+			err, source.DescribePin())
 	}
 	fmt.Fprintf(output, "%s in %.1f s.\n", describeProgress(), time.Since(startTime).Seconds())
 	if count := lostCount.Load(); count > 0 {

@@ -295,7 +295,10 @@ func assembleVersion(attributes object.Attributes, parts []object.Part, expected
 		requested = expected.Attributes.Checksum
 	}
 	var err error
-	version.Attributes.Checksum, err = checksum.CombineParts(requested.Algorithm, requested.Composite, parts)
+	// Only a restore begins an upload with a value, from cluster version 13 on. It has verified the bytes.
+	if len(attributes.Checksum.Value) == 0 {
+		version.Attributes.Checksum, err = checksum.CombineParts(requested.Algorithm, requested.Composite, parts)
+	}
 	if err != nil || !meetsExpectation(version.Size, version.Attributes.Checksum, expected) {
 		return version, metadatarpc.StatusChecksumMismatch
 	}

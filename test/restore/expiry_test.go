@@ -1,7 +1,9 @@
 package restore
 
 import (
+	"cmp"
 	"math"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,14 +21,17 @@ import (
 )
 
 // openExpiringSource returns an archive whose restore points and whose files under prefix are gone from the first access to one of those files on.
+// It then lists a later point, as after a pruning.
 func openExpiringSource(t *testing.T, directory, prefix string) *archiverestore.Source {
 	opened, err := store.Open(store.Location{URL: directory})
 	require.NoError(t, err)
 	var isPruned atomic.Bool
-	intercept := func(_ storetest.Operation, name string, execute func() error) error {
-		if strings.HasPrefix(name, prefix) || isPruned.Load() && strings.HasPrefix(name, "points/") {
+	successor := archive.PointID{Round: math.MaxInt64}.GetName()
+	require.NoError(t, opened.Delete(successor))
+	intercept := func(operation storetest.Operation, name string, execute func() error) error {
+		if operation == storetest.OperationGet && (strings.HasPrefix(name, prefix) || isPruned.Load() && strings.HasPrefix(name, "points/")) {
 			isPruned.Store(true)
-			return store.ErrNotFound
+			return cmp.Or(opened.Put(successor), store.ErrNotFound)
 		}
 		return execute()
 	}
@@ -101,4 +106,26 @@ func TestRunningRestoreKeepsItsPoint(t *testing.T) {
 	deletedCount, err := archive.Prune(opened, chain, math.MaxInt64, time.Now())
 	require.NoError(t, err)
 	require.Positive(t, deletedCount, "the restore has left its pin")
+}
+
+// Bug 1334.
+func TestFailedRestoreKeepsItsPointUntilARepetitionSucceeds(t *testing.T) {
+	t.Parallel()
+	s, directory := startSite(t, "registry"), t.TempDir()
+	body := buildBody("key", 100)
+	s.putObject("registry", "key", body)
+	s.runCommand("backup", "start", "--to", directory)
+	arguments := []string{"backup", "restore", "--at", s.createPoint().Time, "registry", "--to-bucket", "copy"}
+	listPins := func() []string {
+		pins, err := filepath.Glob(filepath.Join(directory, "pin-*"))
+		require.NoError(t, err)
+		return pins
+	}
+	undo := editFiles(t, directory, "packs", damageBody(body))
+	output := s.requireFailure("failed ", arguments...)
+	require.NotEmpty(t, listPins())
+	require.Contains(t, output, "is kept until")
+	undo()
+	s.runCommand(arguments...)
+	require.Empty(t, listPins())
 }

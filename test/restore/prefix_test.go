@@ -118,7 +118,12 @@ func (s *archivedSite) checkRulesAndResumption() {
 	s.runCommand("rule", "set", "ruled/tree/h", "content-addressed")
 	s.runCommand("bucket", "set", "ruled", "--quota", "1MiB")
 	arguments := s.buildArguments("registry/tree/", "--to-bucket", "ruled", "--overwrite", "--yes")
-	require.Contains(s.t, s.requireFailure("quota", arguments...), "to resume, repeat the command with --at "+s.pointTime)
+	for _, flags := range [][]string{{"--dry-run"}, nil} { // Bugs 1337 and 1347.
+		output := s.requireFailure(`failed     "tree/large": `+object.ErrQuotaExceeded.Error(), append(arguments, flags...)...)
+		require.Contains(s.t, output, `failed     "tree/small/2": `+object.ErrCreateOnly.Error())
+		require.Contains(s.t, output, `failed     "tree/headers": `+object.ErrContentMismatch.Error())
+		require.Equal(s.t, flags == nil, strings.Contains(output, "to resume, repeat the command with --at "+s.pointTime))
+	}
 	uploads, err := s.client.ListMultipartUploads(s.t.Context(), &s3.ListMultipartUploadsInput{Bucket: aws.String("ruled")})
 	require.NoError(s.t, err)
 	require.Empty(s.t, uploads.Uploads)
@@ -167,6 +172,9 @@ func (s *archivedSite) checkMistakes() {
 	} {
 		s.requireFailure(expected, arguments...)
 	}
+	s.environment = []string{"TZ=JST-9"} // Bug 1343.
+	s.requireFailure(`TZ="JST-9"`, "backup", "list", "--from", s.directory, "--at", "2020-01-31 14:05")
+	require.Contains(s.t, s.runCommand("backup", "list", "--from", s.directory, "--at", "2020-01-31 14:05 +09"), "is 2020-01-31T05:05:00.000Z")
 	require.NotContains(s.t, strings.ToLower(s.runCommand("bucket", "list")), "unused")
 }
 
@@ -204,7 +212,7 @@ func TestPrefixRestoreKeepsConcurrentWrites(t *testing.T) {
 		var outcomes []archiverestore.Outcome
 		require.NoError(t, archiverestore.NewPrefixRestore(t.Context(), s.GetAdminClient(), source, point, archiverestore.PrefixOptions{
 			Bucket: point.Map.FindBucketByName("registry"), Prefix: key, Target: "registry", Concurrency: 1,
-			MayOverwrite: func(string, object.ETag) bool { return true },
+			MayOverwrite: func(string, *object.Object) bool { return true },
 			Report:       func(result archiverestore.Result) { outcomes = append(outcomes, result.Outcome) },
 		}).Run(t.Context()))
 		require.Equal(t, []archiverestore.Outcome{archiverestore.OutcomeDifferent}, outcomes)

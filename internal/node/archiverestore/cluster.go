@@ -53,6 +53,7 @@ type ClusterRestore struct {
 
 	client *admin.Client
 	source *Source
+	pin    *pointPin
 }
 
 // NewClusterRestore returns a restore from source into the cluster of client, whose nodes run.
@@ -91,13 +92,11 @@ func (r *ClusterRestore) Begin(moment time.Time) error {
 		selectPoint = r.source.FindPoint
 	}
 	id, err := selectPoint(moment)
+	if err == nil && !isNew {
+		id, err = r.findBegunPoint(begun, id, moment.IsZero())
+	}
 	if err != nil {
 		return err
-	}
-	if !isNew {
-		if id, err = r.findBegunPoint(begun, id, moment.IsZero()); err != nil {
-			return err
-		}
 	}
 	if r.Point == nil || r.Point.GetID() != id {
 		if r.Point, err = r.source.ReadPoint(id); err != nil {
@@ -106,6 +105,11 @@ func (r *ClusterRestore) Begin(moment time.Time) error {
 	}
 	if err := r.source.CheckSettings(r.client.Settings, r.Point); err != nil {
 		return err
+	}
+	if r.pin == nil || r.pin.id != id {
+		if r.pin, err = r.source.pinPoint(id, r.client.Settings.Cluster.ID); err != nil {
+			return err
+		}
 	}
 	if isNew {
 		err = identity.RequestRestore(r.client.Endpoint, r.listBackendServers(), fmt.Sprintf(restorePointFormat, r.source.Header.ID, id.Round))
@@ -177,7 +181,7 @@ func (r *ClusterRestore) CountRemainingShards() int {
 
 // Run follows Begin, and returns once every shard is restored.
 func (r *ClusterRestore) Run(ctx context.Context) error {
-	return r.source.runPinned(ctx, r.Point.GetID(), func() error { return r.restoreShards(ctx) })
+	return r.pin.runRead(func() error { return r.restoreShards(ctx) })
 }
 
 func (r *ClusterRestore) restoreShards(ctx context.Context) error {

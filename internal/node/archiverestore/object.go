@@ -4,17 +4,30 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
 	"tenure/internal/archive"
 	"tenure/internal/gateway"
 	"tenure/internal/object"
+	"tenure/internal/object/checksum"
+	"tenure/internal/platform/clusterversion"
 )
 
-const comparisonChunkBytes = 1 << 20
+const (
+	comparisonChunkBytes = 1 << 20
+	// statedChecksumVersion is the cluster version from which a completion takes the checksum that its upload states.
+	statedChecksumVersion clusterversion.Version = 13
+)
 
-var errLostBeforeBackup = errors.New("the cluster had lost the object's bytes before it archived them")
+// keyError is an error that concerns only one key.
+type keyError struct{ error }
+
+var (
+	errLostBeforeBackup = keyError{errors.New("the cluster had lost the object's bytes before it archived them")}
+	errNeedsUpgrade     = keyError{errors.New("an object with parts and a SHA checksum of the whole can be restored after 'tenure upgrade finalize'")}
+)
 
 // archivedObject is one key of a PrefixRestore.
 type archivedObject struct {
@@ -74,13 +87,13 @@ func (o *archivedObject) restoreKey(ctx context.Context) (Outcome, error) {
 	}
 	outcome, conditions := OutcomeCreated, object.Conditions{IfNoneMatch: "*"}
 	if options := &o.restore.options; o.current != nil {
-		if options.MayOverwrite == nil || !options.MayOverwrite(o.name.Key, o.current.ETag) {
+		if options.MayOverwrite == nil || !options.MayOverwrite(o.name.Key, o.current) {
 			return OutcomeDifferent, nil
 		}
 		outcome, conditions = OutcomeOverwritten, object.Conditions{IfMatch: `"` + o.current.ETag.String() + `"`}
 	}
 	if o.restore.options.IsDryRun {
-		return outcome, nil
+		return outcome, o.restore.predictor.predictRefusal(ctx, o)
 	}
 	err := o.writeVersion(ctx, object.Write{Caller: o.restore.caller, Name: o.name, Conditions: conditions, IsAdmitted: true})
 	if isConflict(err) || errors.Is(err, object.ErrCreateOnly) && o.current == nil {
@@ -123,6 +136,8 @@ func (o *archivedObject) compareBytes(ctx context.Context) (isIdentical bool, er
 	})
 	if errors.Is(err, object.ErrSuperseded) || errors.Is(err, object.ErrDataLost) {
 		return false, nil
+	} else if errors.Is(err, object.ErrUnavailable) {
+		err = keyError{fmt.Errorf("read the present version: %w", err)}
 	}
 	return isIdentical, err
 }
@@ -175,7 +190,13 @@ func (o *archivedObject) writeVersion(ctx context.Context, write object.Write) e
 // uploadParts repeats the original upload, so that the object gets its ETag, its checksum and its parts again.
 func (o *archivedObject) uploadParts(ctx context.Context, write object.Write) (err error) {
 	target, attributes, unconditional := o.restore.target, o.version.Attributes, write
-	attributes.Checksum.Value, unconditional.Conditions = nil, object.Conditions{}
+	unconditional.Conditions = object.Conditions{}
+	// A copy of a key onto itself can give it a checksum that no parts combine to. The upload then states the value.
+	if stored := attributes.Checksum; stored.Algorithm == "" || stored.Composite || checksum.SupportsFullObject(stored.Algorithm) {
+		attributes.Checksum.Value = nil
+	} else if !o.restore.client.Endpoint.GetClusterVersion().IsActive(statedChecksumVersion) {
+		return errNeedsUpgrade
+	}
 	completion := &object.CompleteInput{Write: write, ExpectedChecksum: o.version.Attributes.Checksum, ExpectedSize: o.version.Size}
 	err = retryWhile(ctx, isTemporary, func() (err error) {
 		completion.UploadID, err = target.CreateUpload(&unconditional, attributes)

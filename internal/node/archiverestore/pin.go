@@ -2,9 +2,11 @@ package archiverestore
 
 import (
 	"context"
-	"math/rand/v2"
+	"errors"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"tenure/internal/archive"
 )
@@ -13,39 +15,70 @@ const (
 	// pinLifetime is the time for which a restore that was killed delays pruning. It also covers the difference between two hosts' clocks.
 	pinLifetime        = 2 * time.Hour
 	pinRenewalInterval = pinLifetime / 4
+	// failedPinLifetime is the time that an operator has to repeat a restore which has failed.
+	failedPinLifetime = 24 * time.Hour
 )
 
-// runPinned calls read while the backup cannot prune the restore point with id (R60).
-// It calls read even if it cannot write to the archive, since a disaster may have left only a read-only copy.
-func (s *Source) runPinned(ctx context.Context, id archive.PointID, read func() error) error {
+// pointPin keeps the backup from pruning a restore point until some attempt of one restore has succeeded (R60).
+// It ignores a failed put, since a disaster may have left only a read-only copy of the archive.
+type pointPin struct {
+	source *Source
+	id     archive.PointID
+	// nonce is the same for each attempt.
+	nonce uint64
+	// isObeyed is set if the release that wrote the point knows pins.
+	isObeyed bool
+}
+
+// pinPoint pins the restore point with id for the restore that restoreName identifies, and then checks that the point exists.
+func (s *Source) pinPoint(id archive.PointID, restoreName string) (*pointPin, error) {
 	_, clusterVersion, err := archive.ReadPoint(s.Store, id)
 	if err != nil {
-		return s.explainError(id, err)
-	} else if clusterVersion < uint32(archive.PinVersion) {
-		return read()
+		return nil, s.explainError(id, err)
 	}
-	var names []string
-	storePin := func() {
-		names = append(names, archive.Pin{ExpiresAt: time.Now().Add(pinLifetime).UnixMilli(), Round: id.Round, Nonce: rand.Uint64()}.GetName())
-		_ = s.Store.Put(names[len(names)-1])
+	pin := &pointPin{source: s, id: id, nonce: xxh3.HashString(restoreName), isObeyed: clusterVersion >= uint32(archive.PinVersion)}
+	pin.extendLifetime(pinLifetime)
+	_, err = s.Store.Get(id.GetName(), 0, 1)
+	return pin, s.explainError(id, err)
+}
+
+// extendLifetime returns the new expiry, or the zero time if it has stored no pin.
+func (p *pointPin) extendLifetime(lifetime time.Duration) time.Time {
+	expiry := time.Now().Add(lifetime)
+	if !p.isObeyed || p.source.Store.Put(archive.Pin{ExpiresAt: expiry.UnixMilli(), Round: p.id.Round, Nonce: p.nonce}.GetName()) != nil {
+		return time.Time{}
 	}
-	storePin()
+	return expiry
+}
+
+// runRead renews the pin while read runs. It then deletes the pins of all attempts, or after an error sets Source.PinnedUntil.
+func (p *pointPin) runRead(read func() error) error {
 	var renewals sync.WaitGroup
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.Background())
 	renewals.Go(func() {
-		for ticks := time.Tick(pinRenewalInterval); ; storePin() {
+		for ticks := time.Tick(pinRenewalInterval); ; p.extendLifetime(pinLifetime) {
 			select {
 			case <-ticks:
 			case <-ctx.Done():
-				_ = s.Store.Delete(names...) // Otherwise they expire.
 				return
 			}
 		}
 	})
-	defer renewals.Wait()
-	defer cancel()
-	if _, err := s.Store.Get(id.GetName(), 0, 1); err != nil {
-		return s.explainError(id, err)
+	err := read()
+	cancel()
+	renewals.Wait()
+	if err == nil || errors.Is(err, ErrPointExpired) {
+		_ = archive.DeletePins(p.source.Store, p.id.Round, p.nonce) // Otherwise they expire.
+	} else {
+		p.source.PinnedUntil = p.extendLifetime(failedPinLifetime)
 	}
-	return read()
+	return err
+}
+
+// DescribePin returns the end of an error message that advises a repetition. It is empty if no failed restore has pinned its point.
+func (s *Source) DescribePin() string {
+	if s.PinnedUntil.IsZero() {
+		return ""
+	}
+	return ". This restore point is kept until " + s.PinnedUntil.UTC().Format(time.RFC3339)
 }

@@ -17,6 +17,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway"
 	"tenure/internal/metadata/collector"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/node/admin"
 	"tenure/internal/object"
 )
@@ -63,7 +64,7 @@ type PrefixOptions struct {
 	Prefix, Target string
 	IsDryRun       bool
 	// MayOverwrite, if set, selects the versions that are replaced if they differ.
-	MayOverwrite func(key string, tag object.ETag) bool
+	MayOverwrite func(key string, current *object.Object) bool
 	// Concurrency limits the objects whose requests are in flight.
 	Concurrency int
 	// Report receives each result. Calls do not overlap.
@@ -77,6 +78,7 @@ type PrefixRestore struct {
 	// WrittenBytes is the size of the created and overwritten objects.
 	WrittenBytes atomic.Int64
 
+	client  *admin.Client
 	source  *Source
 	point   *archive.Point
 	options PrefixOptions
@@ -85,6 +87,7 @@ type PrefixRestore struct {
 	caller                   object.Caller
 	requestSlots, largeSlots *semaphore.Weighted
 	isTargetAbsent           bool
+	predictor                *writePredictor
 	reportMutex              sync.Mutex
 }
 
@@ -95,7 +98,8 @@ func NewPrefixRestore(ctx context.Context, client *admin.Client, source *Source,
 	collector.StartUploadReports(ctx, client.Endpoint, client.Watcher, client.Data.GetStreamingVolumes,
 		collector.GetDefaultOptions(), slog.New(slog.DiscardHandler))
 	return &PrefixRestore{
-		source: source, point: point, options: options, caller: object.Caller{AccessKeyID: "tenure-backup-restore", IdempotencyKey: rand.Text()},
+		client: client, source: source, point: point, options: options,
+		caller: object.Caller{AccessKeyID: "tenure-backup-restore", IdempotencyKey: rand.Text()},
 		target: gateway.New(gateway.Dependencies{
 			Endpoint: client.Endpoint, Watcher: client.Watcher, Data: client.Data, Buckets: client.ControllerClient,
 		}, gatewayOptions),
@@ -122,9 +126,38 @@ func (r *PrefixRestore) Run(ctx context.Context) error {
 		return fmt.Errorf("bucket %q: %w", r.options.Target, err)
 	}
 	if r.options.IsDryRun {
+		if !r.isTargetAbsent {
+			if r.predictor, err = newWritePredictor(r.client, r.options.Target); err != nil {
+				return err
+			}
+		}
 		return r.visitShards(ctx, r.restoreShard)
 	}
-	return r.source.runPinned(ctx, r.point.GetID(), func() error { return r.visitShards(ctx, r.restoreShard) })
+	pin, err := r.pinPoint()
+	if err != nil {
+		return err
+	}
+	errIncomplete := errors.New("a repetition may restore the keys that have failed")
+	err = pin.runRead(func() error {
+		if err := r.visitShards(ctx, r.restoreShard); err != nil || r.Counts[OutcomeFailed].Load() == 0 {
+			return err
+		}
+		return errIncomplete
+	})
+	if errors.Is(err, errIncomplete) {
+		return nil
+	}
+	return err
+}
+
+func (r *PrefixRestore) pinPoint() (*pointPin, error) {
+	return r.source.pinPoint(r.point.GetID(), fmt.Sprintf("%q %d %q %q", r.client.Settings.Cluster.ID, r.options.Bucket.ID, r.options.Target, r.options.Prefix))
+}
+
+// KeepPoint pins the restore point ahead of Run, so that it outlasts a listing and a confirmation.
+func (r *PrefixRestore) KeepPoint() error {
+	_, err := r.pinPoint()
+	return err
 }
 
 func (r *PrefixRestore) visitShards(ctx context.Context, visit func(context.Context, archive.Shard) error) error {
@@ -238,11 +271,12 @@ func (r *PrefixRestore) runOnObjects(ctx context.Context, batch []*archivedObjec
 
 // recordFailure returns an error if err would also fail the other keys.
 func (r *PrefixRestore) recordFailure(key string, err error) error {
-	isRefusal := errors.Is(err, object.ErrCreateOnly) || errors.Is(err, object.ErrConditionRequired) || errors.Is(err, object.ErrContentMismatch)
+	_, isRefusal := metadatarpc.FindRefusal(err)
+	isRefusal = isRefusal && !errors.Is(err, object.ErrNoSuchBucket)
 	switch {
 	case archive.IsDamage(err) && r.source.isPruned(r.point.GetID()):
 		return r.source.explainError(r.point.GetID(), err)
-	case archive.IsDamage(err) || errors.Is(err, errLostBeforeBackup) || isRefusal:
+	case archive.IsDamage(err) || errors.As(err, new(keyError)) || isRefusal:
 		r.recordResult(Result{Key: key, Outcome: OutcomeFailed, Err: err})
 		return nil
 	}

@@ -28,6 +28,8 @@ type Source struct {
 	Header *archive.Header
 	// Points lists the restore points when the archive was opened, oldest first.
 	Points []archive.PointID
+	// PinnedUntil is set once a restore has failed, and has pinned its point for a repetition.
+	PinnedUntil time.Time
 	// conflict is set if the points after its Round may be those of a clone (R63).
 	conflict *archive.FileID
 }
@@ -114,8 +116,12 @@ func (s *Source) CheckSecret(secret string) error {
 
 // isPruned reports whether the backup has deleted the restore point with id, and so perhaps its files, since the archive was opened.
 func (s *Source) isPruned(id archive.PointID) bool {
-	_, err := s.Store.Get(id.GetName(), 0, 1)
-	return errors.Is(err, store.ErrNotFound)
+	if _, err := s.Store.Get(id.GetName(), 0, 1); !errors.Is(err, store.ErrNotFound) {
+		return false
+	}
+	// Pruning deletes the oldest points, and never the newest. An archive that is no longer mounted has none.
+	ids, err := archive.ListPoints(s.Store)
+	return err == nil && len(ids) > 0 && ids[len(ids)-1].Round > id.Round
 }
 
 // explainError tells the pruning of the restore point with id from damage.

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/archive"
+	"tenure/internal/archive/store"
+	"tenure/internal/archive/store/storetest"
 	"tenure/internal/cluster/clustermap"
 )
 
@@ -53,4 +55,19 @@ func TestDisputedPointNeedsItsExactTime(t *testing.T) {
 			require.NoError(t, err, test)
 		}
 	}
+}
+
+// Bug 1341. Every file is absent from the first read of the newest point on.
+func TestUnmountedArchiveFailsTheVerification(t *testing.T) {
+	memory := writeArchive(t)
+	ids, err := archive.ListPoints(memory)
+	require.NoError(t, err)
+	result, err := verifyArchive(t, storetest.Interceptor{Store: memory, Intercept: func(_ storetest.Operation, name string, execute func() error) error {
+		if name == ids[2].GetName() {
+			require.NoError(t, store.VisitFiles(memory, "", func(file store.File) error { return memory.Delete(file.Name) }))
+		}
+		return execute()
+	}})
+	require.NoError(t, err)
+	require.Equal(t, ids[2:], result.damaged)
 }

@@ -44,12 +44,15 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 		return time.Time{}, nil
 	}
 	moment, isValid := parseAge(normalized, now)
+	var wallTime time.Time
 	if !isValid {
-		moment, isValid = parseCalendarTime(strings.ToUpper(normalized), now)
+		moment, wallTime, isValid = parseCalendarTime(strings.ToUpper(normalized), now)
 	}
 	switch {
 	case !isValid || moment.IsZero():
 		return time.Time{}, fmt.Errorf("%q is no time; write it like %s. A zone must be UTC or an offset such as +02:00", text, TimeExamples)
+	case !wallTime.IsZero() && !isOnlyInstant(moment, wallTime):
+		return time.Time{}, fmt.Errorf("%q is skipped or repeated by a change of this machine's zone; add an offset such as +02:00, or UTC", text)
 	case moment.Sub(now) > maxClockSkew:
 		return time.Time{}, fmt.Errorf("%q is in the future: it is %s, and this machine's clock shows %s",
 			text, moment.Format(time.RFC3339), now.Format(time.RFC3339))
@@ -79,33 +82,55 @@ func parseAge(text string, now time.Time) (moment time.Time, isValid bool) {
 	return now.Add(-time.Duration(age)), isValid && age <= float64(maxAge)
 }
 
-func parseCalendarTime(text string, now time.Time) (moment time.Time, isValid bool) {
+// isOnlyInstant reports whether moment, and no other instant, is wallTime in the zone of moment. wallTime has the zone UTC.
+func isOnlyInstant(moment, wallTime time.Time) bool {
+	isFound := false
+	for _, distance := range []time.Duration{-24 * time.Hour, 0, 24 * time.Hour} {
+		_, offsetSeconds := moment.Add(distance).Zone()
+		candidate := wallTime.Add(-time.Duration(offsetSeconds) * time.Second).In(moment.Location())
+		if _, actualSeconds := candidate.Zone(); actualSeconds == offsetSeconds {
+			if isFound = true; !candidate.Equal(moment) {
+				return false
+			}
+		}
+	}
+	return isFound
+}
+
+// parseCalendarTime also returns the date and time of text in the zone UTC, unless text has the abbreviation of a zone.
+func parseCalendarTime(text string, now time.Time) (moment, wallTime time.Time, isValid bool) {
 	if match := zonePattern.FindStringSubmatch(text); match != nil {
 		zone, isValid := parseZone(match[2])
 		if !isValid {
-			return time.Time{}, false
+			return time.Time{}, time.Time{}, false
 		}
 		text, now = match[1], now.In(zone)
 	}
 	day := dayPattern.FindStringSubmatch(text)
 	for _, timeOfDay := range timeOfDayForms {
 		if parsed, err := time.Parse(timeOfDay, dayPattern.ReplaceAllString(text, "")); err == nil {
-			moment = time.Date(now.Year(), now.Month(), now.Day(), parsed.Hour(), parsed.Minute(), parsed.Second(), parsed.Nanosecond(), now.Location())
+			year, month, dayOfMonth := now.Date()
 			if day != nil && day[1] == "YESTERDAY" {
-				moment = moment.AddDate(0, 0, -1)
+				dayOfMonth--
 			}
-			return moment, true
+			buildTime := func(zone *time.Location) time.Time {
+				return time.Date(year, month, dayOfMonth, parsed.Hour(), parsed.Minute(), parsed.Second(), parsed.Nanosecond(), zone)
+			}
+			return buildTime(now.Location()), buildTime(time.UTC), true
 		}
 		for _, form := range datedForms {
 			layout := strings.NewReplacer("@", timeOfDay, "MON", "Mon", "JAN", "Jan").Replace(form)
 			// Package time takes an abbreviation that it does not know for UTC.
 			if moment, err := time.ParseInLocation(layout, text, now.Location()); err == nil {
 				name, _ := moment.Zone()
-				return moment, moment.Location() == now.Location() || name == "UTC" || name == "GMT"
+				if !strings.Contains(form, "MST") {
+					wallTime, _ = time.Parse(layout, text)
+				}
+				return moment, wallTime, moment.Location() == now.Location() || name == "UTC" || name == "GMT"
 			}
 		}
 	}
-	return time.Time{}, false
+	return time.Time{}, time.Time{}, false
 }
 
 func parseZone(text string) (zone *time.Location, isValid bool) {

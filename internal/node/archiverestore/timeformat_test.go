@@ -3,6 +3,7 @@ package archiverestore
 import (
 	"testing"
 	"time"
+	_ "time/tzdata"
 
 	"github.com/stretchr/testify/require"
 )
@@ -59,4 +60,22 @@ func FuzzParseTime(f *testing.F) {
 		require.NoError(t, err)
 		require.True(t, reparsed.Equal(parsed.Truncate(time.Millisecond)))
 	})
+}
+
+// Bug 1343. In 2030, summer time begins on March 31, and ends on October 27.
+func TestTimeAroundAChangeOfZoneIsExactOrRefused(t *testing.T) {
+	zone, err := time.LoadLocation("Europe/Berlin")
+	require.NoError(t, err)
+	parsed, err := ParseTime("yesterday 02:30", time.Date(2030, time.March, 31, 12, 0, 0, 0, zone))
+	require.NoError(t, err)
+	require.Equal(t, "2030-03-30T01:30:00.000Z", parsed.UTC().Format(TimeLayout))
+	now := time.Date(2030, time.October, 27, 12, 0, 0, 0, zone)
+	for _, text := range []string{"02:30", "2030-10-27 02:30", "2030-03-31 02:30"} {
+		_, err := ParseTime(text, now)
+		require.ErrorContains(t, err, "add an offset", text)
+	}
+	for _, text := range []string{"03:00", "02:30 +01:00", "Sun Oct 27 02:30:00 CEST 2030", "1 hour ago"} {
+		_, err := ParseTime(text, now)
+		require.NoError(t, err, text)
+	}
 }
