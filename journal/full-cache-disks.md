@@ -52,3 +52,28 @@ The first version ignored a pending repair. It ran at `8db27dc0` on 15 separate 
 stayed within 59 to 111 ms. Then a server was destroyed. Its repair wrote 440 MB/s into that free space, and writes got 507 for about 15 s. Unlike before, it recovered by itself, and no request failed.
 
 With that term, [the full size](where-the-time-goes.md) lost two of 172 storage servers and took twice the load, with at least 358 GiB free, and at most 139 relocations/s.
+
+## Two sizes in place of one estimate
+
+The limit is derived again in every round, so each error of the surplus was evicted for good, and a deficit that eviction did not reduce was evicted again and again (bugs [1302](bugs/bug-1302-recount-evicts-a-cache.md),
+[1303](bugs/bug-1303-refill-evicts-a-cache.md), [1304](bugs/bug-1304-shared-volumes-empty-a-cache.md) and [1372](bugs/bug-1372-cache-never-yields.md)). Now the plan that collects the volumes also measures the surplus, by host, and as a range:
+
+| Size | Counts as free | Use |
+|---|---|---|
+| Certain | What hosts can use in pairs, and the empty volumes that the plan does not defer | A cache grows only into this |
+| Expected | Also the garbage that eviction has left in shared volumes, relocation's temporary space up to a sixteenth, and the pairing with a server that may be restarting | A cache shrinks only if this is negative |
+
+Between the two, the limit stays. While the certain size is negative, the plan relocates the volumes that caches have left. Beside caches, it condemns no more than the expected size covers.
+
+| Option | Result |
+|---|---|
+| One size that counts all collectable garbage | Not built. A cache would grow into the garbage of ordinary buckets, and keep the store in a permanent shortage, as in bug 810 |
+| Collect by the thresholds of a shortage in every deficit | Not built. A cache at the limit of its disks is always in a deficit, so other buckets would be copied at 95% live for ever |
+| Count `StorageFull` as a deficit | Not built. It evicts again in every round if eviction frees nothing |
+| A fixed backlog of a 128th for the volumes that caches have left | Built. With slow relocation, writes got 507 in one of four seeds, and ordinary relocation on disks that were 85% full still evicted 1.6% of the space |
+| A drain counts like a repair, up to a twelfth | Built. A drain starts only once all of it fits, and then took the whole slack within 10 s, so writes got 507 |
+
+`TestDiskLimitFollowsTheDeficitThroughRandomEvents` draws unequal disks, shared volumes, recounts, refills, restarts of owners and deletes. In 30 seeds with fast relocation nothing was evicted at 74% use.
+At a deficit of 0.6 to 3.4% of the space, eviction exceeded it by at most 3.9%: the volumes that were open together become empty together.
+
+**What remains.** A new planner does not know which volumes caches have left, so it evicts a pending deficit once more. Caches that share one class, beyond four lifetimes, are evicted until their common volumes are under 67% live.

@@ -36,6 +36,21 @@ func limitSeals(current *clustermap.Map, ids []clustermap.VolumeID) []clustermap
 	return ids[:min(len(ids), max(current.Volumes.CountVolumes(clustermap.VolumeOpen)/maxSealedDivisor, 1))]
 }
 
+// deferCandidates separates the candidates that deferExpiring and deferScan remove.
+func deferCandidates(candidates []candidate, tracker *volumeTracker) (selected, deferred []candidate) {
+	selected = deferScan(deferExpiring(slices.Clone(candidates), tracker), &tracker.counts, tracker.options)
+	isSelected := newVolumeSet(selected)
+	return selected, slices.DeleteFunc(candidates, func(listed candidate) bool { return isSelected[listed.volume.ID] })
+}
+
+func newVolumeSet(candidates []candidate) volumeSet {
+	ids := make(volumeSet, len(candidates))
+	for _, listed := range candidates {
+		ids[listed.volume.ID] = true
+	}
+	return ids
+}
+
 // deferExpiring removes the candidates that a cutoff will free next. Refreshes empty them in
 // part, so a full cache would otherwise scan its index and copy objects just before it evicts them.
 func deferExpiring(candidates []candidate, tracker *volumeTracker) []candidate {

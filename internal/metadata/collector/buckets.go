@@ -171,6 +171,7 @@ func (p *bucketPlanner) planEvictions(current *clustermap.Map, reports cacheRepo
 			if share := report.findBucket(bucket.ID); share != nil {
 				counted.slots.AddHistogram(share.Slots)
 				counted.uploadSlots.AddHistogram(share.UploadSlots)
+				counted.undatedBytes += share.ObjectBytes - share.Slots.GetBytesSince(0) + share.UploadBytes - share.UploadSlots.GetBytesSince(0)
 			}
 		}
 		for _, report := range reports.covering {
@@ -197,7 +198,7 @@ func (p *bucketPlanner) fitCachesToDisks(current *clustermap.Map, usages map[clu
 	surplus, cachedBytes, allCopiesBytes := p.surplus.Load(), map[clustermap.BucketID]int64{}, int64(0)
 	for id, counted := range usages {
 		cutoff, _ := clustermap.GetCutoff(current, id, "")
-		cachedBytes[id] = counted.slots.GetBytesSince(cutoff) + counted.uploadSlots.GetBytesSince(0)
+		cachedBytes[id] = counted.slots.GetBytesSince(cutoff) + counted.uploadSlots.GetBytesSince(0) + max(counted.undatedBytes, 0)
 		allCopiesBytes += cachedBytes[id] * int64(current.FindBucket(id).Limits.GetCopyCount())
 	}
 	for _, id := range slices.Sorted(maps.Keys(usages)) {

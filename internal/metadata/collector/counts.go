@@ -45,8 +45,8 @@ type ownerCounts struct {
 type usageTotal struct {
 	liveBytes, scanEntryCount, misplacedBytes int64
 	// Hashing gives all owners the same groups, so the mean of their lifetimes stands for the longest.
-	lifetimeSum, lifetimeCount int64
-	threeCopiesCount           int64
+	lifetimeSum, lifetimeCount    int64
+	threeCopiesCount, cachedCount int64
 }
 
 func newUsageTable() *usageTable {
@@ -136,6 +136,9 @@ func (t *usageTable) addUsage(volume volumeUsage, sign int64) {
 	if volume.NeedsThreeCopies {
 		total.threeCopiesCount += sign
 	}
+	if volume.HasCachedObjects {
+		total.cachedCount += sign
+	}
 	if t.changed[volume.ID] = true; total == (usageTotal{}) {
 		delete(t.totals, volume.ID)
 	} else {
@@ -149,7 +152,9 @@ func (t *usageTable) takeChanges(counts *volumeCounts, shardCount int) (changed 
 	for id := range changed {
 		if total, isCounted := t.totals[id]; isCounted {
 			lifetime := clustermap.ClusterTime(total.lifetimeSum / max(total.lifetimeCount, 1))
-			counts.volumes[id] = volumeUsage{id, total.liveBytes, total.scanEntryCount, lifetime, total.misplacedBytes, total.threeCopiesCount > 0}
+			counts.volumes[id] = volumeUsage{
+				id, total.liveBytes, total.scanEntryCount, lifetime, total.misplacedBytes, total.threeCopiesCount > 0, total.cachedCount > 0,
+			}
 		} else {
 			delete(counts.volumes, id)
 		}

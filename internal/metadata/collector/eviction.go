@@ -60,6 +60,8 @@ type cacheUsage struct {
 	slots usage.Histogram
 	// uploadSlots has the unfinished uploads, which planEviction adds to slots.
 	uploadSlots usage.Histogram
+	// undatedBytes is what both lack, since a shard has yet to recount the cache or to scan its uploads.
+	undatedBytes int64
 	// refreshedBefore is the write time below which eviction loses no marked object.
 	refreshedBefore clustermap.ClusterTime
 	// isComplete is set if every shard is counted. Otherwise refreshedBefore is 0, and only the cutoff may move, unless isCovered is set.

@@ -90,6 +90,8 @@ type volumeUsage struct {
 	MisplacedBytes int64
 	// NeedsThreeCopies is set if a bucket with three copies has a row, whatever its count. Unlike the other fields, it is part of a proof (R39).
 	NeedsThreeCopies bool
+	// HasCachedObjects is set if a cache has a row, whatever its count.
+	HasCachedObjects bool `since:"13"`
 }
 
 // bucketReport is the sum of the slots of one metadata server's shards.

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tenure/internal/cluster/clustermap"
@@ -33,8 +34,8 @@ const (
 // storageSpace is the sum over the storage servers that answered.
 type storageSpace struct {
 	usedBytes, freeBytes int64
-	// clientBytes is the used and the free space of the usable servers.
-	clientBytes int64
+	// servers has the usable servers.
+	servers map[string]serverSpace
 	// relocatableBytes is how much relocation can write, with its copies on different hosts. It includes the headroom.
 	relocatableBytes int64
 	// exclusiveBytes is the part of relocatableBytes that neither clients nor repair can take.
@@ -64,6 +65,10 @@ type plan struct {
 	conversion        conversionPlan
 	// The totals over all volumes.
 	storedBytes, liveBytes int64
+	// surplus counts as free only what this plan or a later one frees. It may be nil.
+	surplus *diskSurplus
+	// relocatingBytes is the sum of getRelocatingBytes over the volumes that are condemned once the plan is applied.
+	relocatingBytes int64
 }
 
 type candidate struct {
@@ -73,6 +78,14 @@ type candidate struct {
 
 func (c candidate) getLiveRatio() float64 {
 	return float64(c.liveBytes) / float64(max(c.storedBytes, 1))
+}
+
+// getRelocatingBytes returns the most space that the volume's collection takes for a while, in its servers' headroom and in copies.
+func (c candidate) getRelocatingBytes() int64 {
+	if c.liveBytes == 0 {
+		return 0
+	}
+	return 2 * c.storedBytes * int64(len(c.volume.Replicas))
 }
 
 func (c candidate) isSmall() bool {
@@ -104,9 +117,9 @@ func buildPlan(tracker *volumeTracker, space storageSpace) plan {
 	// Copying a cache's objects is no answer to a shortage: eviction frees the same space at no cost, and would soon free the copies too.
 	isCacheClass := listCacheClasses(current)
 	isUrgent := func(listed candidate) bool {
-		return budget.isSpaceShort && (listed.volume.Class >= clustermap.ClassCount || !isCacheClass[listed.volume.Class])
+		return budget.isSpaceShort && (listed.liveBytes == 0 || listed.volume.Class >= clustermap.ClassCount || !isCacheClass[listed.volume.Class])
 	}
-	var urgent, blocked []candidate
+	var urgent, blocked, others []candidate
 	for _, volume := range watched {
 		observed := activity[volume.ID]
 		usage := observed.indexed
@@ -127,9 +140,13 @@ func buildPlan(tracker *volumeTracker, space storageSpace) plan {
 			candidates = append(candidates, usage)
 		case usage.isSmall():
 			small = append(small, usage)
+		default:
+			others = append(others, usage)
 		}
 	}
-	candidates = append(deferScan(deferExpiring(candidates, tracker), counts, options), urgent...)
+	candidates, deferred := deferCandidates(candidates, tracker)
+	result.measureSpace(tracker, space, deferred)
+	candidates = slices.Concat(candidates, result.selectEvicted(tracker, slices.Concat(deferred, others)), urgent)
 	if len(small) > max(minSmallVolumeCount, current.Volumes.CountVolumes()/smallVolumeShareDivisor) && isMergeWorthItsScan(small, counts) {
 		candidates = append(candidates, small...)
 	}
@@ -140,6 +157,24 @@ func buildPlan(tracker *volumeTracker, space storageSpace) plan {
 	return result
 }
 
+// measureSpace sets the surplus. A server reports the headroom for a volume until a moment after its removal, so the previous plan's relocations count too.
+func (p *plan) measureSpace(tracker *volumeTracker, space storageSpace, deferred []candidate) {
+	garbage := sumGarbage(tracker, deferred)
+	p.relocatingBytes, garbage.relocatingBytes = garbage.relocatingBytes, max(garbage.relocatingBytes, tracker.relocatingBytes)
+	p.surplus = measureSurplus(tracker, space, garbage)
+}
+
+// selectEvicted returns those of unselected that caches have left, if their space is needed. Eviction has made that garbage in order to free it.
+func (p *plan) selectEvicted(tracker *volumeTracker, unselected []candidate) []candidate {
+	if p.surplus == nil || p.surplus.certainBytes >= p.surplus.drainBytes {
+		return nil
+	}
+	return slices.DeleteFunc(unselected, func(listed candidate) bool {
+		observed := tracker.activity[listed.volume.ID]
+		return !observed.isLeftByCaches() || !listed.hasEnoughGarbage(observed.peakLiveBytes, true, tracker.options)
+	})
+}
+
 // selectCandidates seals or condemns as many of candidates as fit beside backlogBytes.
 func (p *plan) selectCandidates(tracker *volumeTracker, candidates []candidate, backlogBytes int64, budget *degradedBudget) {
 	current, options, space := tracker.current, tracker.options, budget.space
@@ -148,6 +183,10 @@ func (p *plan) selectCandidates(tracker *volumeTracker, candidates []candidate, 
 	// A volume is freed only after its last piece has moved, so the backlog must fit, or no space would ever be freed again.
 	// The margin is for failed appends, and is smaller for a single volume. A pending repair may take its space first.
 	spaceLimit, singleVolumeLimit := max(space.relocatableBytes-tracker.sumRepairBytes(space), space.exclusiveBytes)/2, space.relocatableBytes/4*3
+	relocatingLimit := int64(math.MaxInt64)
+	if p.surplus != nil && !budget.isSpaceShort && len(listCaches(current)) > 0 { // More would evict them.
+		relocatingLimit = max(p.surplus.certainBytes, 0) + p.surplus.relocationSlackBytes
+	}
 	for _, selected := range candidates {
 		if budget.isSpaceShort && selected.getLiveRatio()*100 >= float64(options.MaxLivePercent) {
 			backlogLimit = min(backlogLimit, p.storedBytes/shortageBacklogDivisor)
@@ -159,10 +198,10 @@ func (p *plan) selectCandidates(tracker *volumeTracker, candidates []candidate, 
 				p.sealed = append(p.sealed, selected.volume.ID)
 			}
 		case selected.liveBytes == 0 || backlogBytes == 0 && selected.liveBytes <= singleVolumeLimit ||
-			backlogBytes < backlogLimit && backlogBytes+selected.liveBytes <= spaceLimit:
+			backlogBytes < backlogLimit && backlogBytes+selected.liveBytes <= spaceLimit && p.relocatingBytes+selected.getRelocatingBytes() <= relocatingLimit:
 			if budget.allowsVolume(selected) {
 				p.condemned = append(p.condemned, selected.volume.ID)
-				backlogBytes += selected.liveBytes
+				backlogBytes, p.relocatingBytes = backlogBytes+selected.liveBytes, p.relocatingBytes+selected.getRelocatingBytes()
 				budget.chargeVolume(selected)
 			}
 		}

@@ -82,9 +82,11 @@ func (r *reporter) countVolumes() (report *usageReport, volumes []volumeUsage, e
 			}
 			rows = rows[:0]
 			needsThreeCopies := shard.Map.GetCopyCount(group.Key.Bucket) == clustermap.MaxReplicaCount
+			bucket := shard.Map.FindBucket(group.Key.Bucket)
+			isCached := bucket != nil && bucket.Limits.CacheBytes > 0 && r.Endpoint.GetClusterVersion().IsActive(13)
 			for _, row := range group.Volumes {
 				counted := volumeUsage{ID: row.ID, LiveBytes: row.LiveBytes, ScanEntryCount: entryCount, Lifetime: lifetime, NeedsThreeCopies: needsThreeCopies}
-				counted.MisplacedBytes = metadata.CountMisplacedBytes(shard.Map, group.Key.Bucket, row)
+				counted.MisplacedBytes, counted.HasCachedObjects = metadata.CountMisplacedBytes(shard.Map, group.Key.Bucket, row), isCached
 				rows = append(rows, counted)
 			}
 			volumes = addUsages(volumes, rows)

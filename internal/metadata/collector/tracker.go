@@ -20,8 +20,15 @@ type volumeActivity struct {
 	lastActive clustermap.ClusterTime
 	// peakLiveBytes is the highest count of live bytes that this planner has seen.
 	peakLiveBytes int64
+	// hasCachedObjects is that of the latest counts, and hadCachedObjects is set if that of any was.
+	hasCachedObjects, hadCachedObjects bool
 	// indexed is what the totals of the volumeTracker include for the volume. Its volume is nil at first.
 	indexed candidate
+}
+
+// isLeftByCaches reports whether the cutoffs have passed all that caches had in a sealed volume.
+func (a volumeActivity) isLeftByCaches() bool {
+	return a.hadCachedObjects && !a.hasCachedObjects && a.indexed.volume.State == clustermap.VolumeSealed
 }
 
 // volumeTracker follows the maps, the sizes and the counts by their changes, so that a plan reads only the volumes that it may act on.
@@ -44,12 +51,17 @@ type volumeTracker struct {
 	// The totals over all volumes, and the stored bytes of those with a replica on each server.
 	storedBytes, liveBytes int64
 	serverBytes            map[string]int64
+	// thirdCopyBytes is the part of serverBytes in volumes with three replicas.
+	thirdCopyBytes map[string]int64
+	// relocatingBytes is that of the previous plan.
+	relocatingBytes int64
 }
 
 func newVolumeTracker(options *Options, startedAt clustermap.ClusterTime) *volumeTracker {
 	return &volumeTracker{
 		options: options, startedAt: startedAt, current: &clustermap.Map{}, counts: volumeCounts{volumes: map[clustermap.VolumeID]volumeUsage{}},
-		activity: map[clustermap.VolumeID]volumeActivity{}, changed: volumeSet{}, watched: volumeSet{}, serverBytes: map[string]int64{},
+		activity: map[clustermap.VolumeID]volumeActivity{}, changed: volumeSet{}, watched: volumeSet{},
+		serverBytes: map[string]int64{}, thirdCopyBytes: map[string]int64{},
 	}
 }
 
@@ -123,6 +135,7 @@ func (t *volumeTracker) indexVolume(volume *clustermap.Volume) {
 	if t.counts.isExact {
 		observed.peakLiveBytes = max(observed.peakLiveBytes, counted.LiveBytes)
 	}
+	observed.hasCachedObjects, observed.hadCachedObjects = counted.HasCachedObjects, observed.hadCachedObjects || counted.HasCachedObjects
 	if previous := observed.indexed.volume; previous != nil && previous.Class != volume.Class {
 		t.setExpiring(previous, false)
 	}
@@ -141,7 +154,7 @@ func (t *volumeTracker) indexVolume(volume *clustermap.Volume) {
 func (t *volumeTracker) isWatched(observed volumeActivity, counted volumeUsage) bool {
 	usage := observed.indexed
 	return usage.volume.State != clustermap.VolumeSealed || usage.volume.Demoting || counted.MisplacedBytes != 0 || usage.isSmall() ||
-		usage.hasEnoughGarbage(observed.peakLiveBytes, t.isSpaceShort, t.options)
+		observed.isLeftByCaches() || usage.hasEnoughGarbage(observed.peakLiveBytes, t.isSpaceShort, t.options)
 }
 
 func (t *volumeTracker) addToTotals(usage candidate, sign int64) {
@@ -150,7 +163,9 @@ func (t *volumeTracker) addToTotals(usage candidate, sign int64) {
 	}
 	t.storedBytes, t.liveBytes = t.storedBytes+sign*usage.storedBytes, t.liveBytes+sign*usage.liveBytes
 	for _, replica := range usage.volume.Replicas {
-		t.serverBytes[replica.Server] += sign * usage.storedBytes
+		if t.serverBytes[replica.Server] += sign * usage.storedBytes; len(usage.volume.Replicas) == clustermap.MaxReplicaCount {
+			t.thirdCopyBytes[replica.Server] += sign * usage.storedBytes
+		}
 	}
 }
 

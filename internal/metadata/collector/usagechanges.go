@@ -22,7 +22,7 @@ func addUsages(sums, added []volumeUsage) []volumeUsage {
 	return usage.AddItems(sums, added, getUsageID, func(left, right volumeUsage) volumeUsage {
 		return volumeUsage{
 			left.ID, left.LiveBytes + right.LiveBytes, left.ScanEntryCount + right.ScanEntryCount, max(left.Lifetime, right.Lifetime),
-			left.MisplacedBytes + right.MisplacedBytes, left.NeedsThreeCopies || right.NeedsThreeCopies,
+			left.MisplacedBytes + right.MisplacedBytes, left.NeedsThreeCopies || right.NeedsThreeCopies, left.HasCachedObjects || right.HasCachedObjects,
 		}
 	})
 }
@@ -44,7 +44,7 @@ func (r *usageReport) setChanges(base, volumes []volumeUsage) {
 		reported := base[0]
 		base = base[1:]
 		if reported.LiveBytes != volume.LiveBytes || !isWithinTolerance(reported.ScanEntryCount, volume.ScanEntryCount) ||
-			!isWithinTolerance(reported.Lifetime, volume.Lifetime) ||
+			!isWithinTolerance(reported.Lifetime, volume.Lifetime) || reported.HasCachedObjects != volume.HasCachedObjects ||
 			reported.MisplacedBytes != volume.MisplacedBytes || reported.NeedsThreeCopies != volume.NeedsThreeCopies {
 			r.Volumes = append(r.Volumes, volume)
 		}

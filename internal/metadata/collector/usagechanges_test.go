@@ -18,7 +18,8 @@ func TestPlannerFollowsTheChangesOfAnOwner(t *testing.T) {
 			for volumeID := range clustermap.VolumeID(8) {
 				if liveBytes := rapid.Int64Range(-1, 1).Draw(t, "live bytes"); liveBytes >= 0 {
 					lifetime := rapid.SampledFrom([]clustermap.ClusterTime{0, 1, 100, 110, 120}).Draw(t, "lifetime")
-					volumes = append(volumes, volumeUsage{volumeID, liveBytes, rapid.Int64Range(90, 130).Draw(t, "entries"), lifetime, 0, false})
+					entryCount := rapid.Int64Range(90, 130).Draw(t, "entries")
+					volumes = append(volumes, volumeUsage{volumeID, liveBytes, entryCount, lifetime, 0, false, rapid.Bool().Draw(t, "cached")})
 				}
 			}
 			report := &usageReport{Shards: []reportedShard{{}}, ID: id + 1, BaseID: id}
@@ -40,7 +41,7 @@ func TestPlannerFollowsTheChangesOfAnOwner(t *testing.T) {
 
 func TestReportOmitsTheVolumesWhoseLiveBytesAreUnchanged(t *testing.T) {
 	var report usageReport
-	report.setChanges([]volumeUsage{{1, 10, 1000, 500, 0, false}, {2, 10, 1000, 500, 0, false}, {3, 10, 1000, 500, 0, false}},
-		[]volumeUsage{{2, 10, 1010, 505, 0, false}, {3, 9, 1010, 505, 0, false}})
-	require.Equal(t, usageReport{Volumes: []volumeUsage{{3, 9, 1010, 505, 0, false}}, RemovedVolumes: []clustermap.VolumeID{1}}, report)
+	report.setChanges([]volumeUsage{{1, 10, 1000, 500, 0, false, false}, {2, 10, 1000, 500, 0, false, false}, {3, 10, 1000, 500, 0, false, false}},
+		[]volumeUsage{{2, 10, 1010, 505, 0, false, false}, {3, 9, 1010, 505, 0, false, false}})
+	require.Equal(t, usageReport{Volumes: []volumeUsage{{3, 9, 1010, 505, 0, false, false}}, RemovedVolumes: []clustermap.VolumeID{1}}, report)
 }

@@ -122,7 +122,8 @@ func (p *volumePlanner) runRound() {
 // publishPlan seals and condemns volumes, and returns false if that failed.
 func (p *volumePlanner) publishPlan(space storageSpace) bool {
 	next := buildPlan(p.tracker, space)
-	p.surplus.Store(measureSurplus(p.tracker, space))
+	p.surplus.Store(next.surplus)
+	p.tracker.relocatingBytes = next.relocatingBytes
 	p.mutex.Lock()
 	p.mixed = next.conversion.mixed
 	p.mutex.Unlock()
@@ -159,6 +160,7 @@ func (p *volumePlanner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clu
 	sizes = map[clustermap.VolumeID]int64{}
 	hostBytes, exclusiveBytes := map[string]int64{}, map[string]int64{}
 	space.hostBytes, space.serverHosts, space.isUnusable = hostBytes, map[string]string{}, map[string]bool{}
+	space.servers = map[string]serverSpace{}
 	for index, status := range statuses {
 		server := &current.StorageServers[index]
 		space.isUnusable[server.Name] = status == nil || status.DiskError != "" || server.Lost || current.IsDrainFinished(server)
@@ -172,7 +174,7 @@ func (p *volumePlanner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clu
 		// Only the space of a server that can get a volume counts.
 		if !space.isUnusable[server.Name] {
 			space.freeBytes += status.FreeBytes
-			space.clientBytes += status.UsedBytes + status.FreeBytes
+			space.servers[server.Name] = newServerSpace(status)
 			hostBytes[server.Host] += status.FreeBytes + status.HeadroomBytes
 			exclusiveBytes[server.Host] += status.HeadroomBytes - status.RepairHeadroomBytes
 			space.serverHosts[server.Name] = server.Host
