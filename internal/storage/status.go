@@ -31,6 +31,13 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 	return s.buildStatus(&storagerpc.StatusRequest{AllVolumes: allVolumes})
 }
 
+// MayHoldReplicas is false only once the server has listed its disk, and while that has no replica.
+func (s *Server) MayHoldReplicas() bool {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	return !s.table.hasListedVolumes || len(s.table.volumes) > 0
+}
+
 func (s *Server) buildStatus(request *storagerpc.StatusRequest) storagerpc.Status {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
@@ -47,7 +54,7 @@ func (s *Server) buildStatus(request *storagerpc.StatusRequest) storagerpc.Statu
 	for _, v := range s.table.volumes {
 		status.UsedBytes += v.usedBytes
 		status.ScrubAge = max(status.ScrubAge, now-v.verifiedAt)
-		if v.listed || s.table.isFormerServer(v.entry) || v.entry == nil && !v.removed && s.table.hasReadLease(v) {
+		if s.table.delaysDrain(v) {
 			status.ListedVolumeCount++
 		}
 		if s.table.awaitsHandover(v) {
@@ -63,6 +70,11 @@ func (s *Server) buildStatus(request *storagerpc.StatusRequest) storagerpc.Statu
 		}
 	}
 	return status
+}
+
+// delaysDrain reports whether v counts toward storagerpc.Status.ListedVolumeCount. One whose deletion has failed does not. It requires t.mutex.
+func (t *replicaTable) delaysDrain(v *volume) bool {
+	return v.listed || t.isFormerServer(v.entry) || v.entry == nil && !v.removed && t.hasReadLease(v) || v.removed && v.failureCount == 0
 }
 
 // describeReplica requires t.mutex, and that v has an entry.

@@ -15,9 +15,17 @@
 So the current disk counts as rolled back too. `checkOtherHostsCurrent` defers such a disk until the storage servers of all other hosts answer or are declared lost (R32).
 No data is at risk, since no volume refers to the server. The cluster lacks its capacity, and the message names a rollback that did not happen.
 
+**Partial fix.** The disk of a removed server takes a new ID at once if it holds no replica. That discards nothing, and equals a start on an empty `data_dir`.
+On processes, that alone failed: `tenure drain` returned while the server was still deleting its last replicas, at 50 MiB/s each. A replica now counts until it is deleted, or an attempt has failed.
+So a server that is stopped after `tenure drain` has returned rejoins while another is down. **Cost:** a drain ends later by the deletion of its last volumes, which is 5 s for one of 256 MiB.
+
+**What stays open** is the case of the seed, which still fails: a server that was down before it had deleted its replicas. Its disk equals a snapshot from just before that failure, byte for byte, so no rule can tell them apart.
+
 | Option | Why it was not built |
 |---|---|
-| Let the disk of a removed server take a new ID without that check | The new ID discards the disk's content. If the disk is a snapshot and the first part of a restore, that content is needed. This changes R32, and needs its model first. |
+| Let that disk take a new ID without the check | The new ID discards the disk's content. If the disk is a snapshot and the first part of a restore, that content is needed. |
+| Let it register, and keep its old replicas until all other hosts answer | It would record positions of the running history, after which a restored cluster refuses it. |
 | Let the simulation empty that disk, as an operator would | It would hide the wait from the liveness check. |
 
-**Test.** `TestRemovedStorageServerRejoinsWhileAnotherIsDown` is expected to fail. It also shows that the server registers once the other one runs.
+**Tests.** `TestRemovedStorageServerRejoinsWhileAnotherIsDown`, `TestServerReportsARemovedVolumeUntilItsDeletionEnds`, and a mutant that discards a disk with replicas.
+`TestStorageServerThatWasDrainedWhileDownRejoinsWhileAnotherIsDown` is expected to fail. It also shows that the server registers once the other one runs.

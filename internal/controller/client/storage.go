@@ -27,10 +27,11 @@ const (
 // ErrSuperseded means that another process has taken this storage server's name.
 var ErrSuperseded = errors.New("this process is superseded")
 
-// StatusSource is the part of a *storage.Server that its heartbeats report.
+// StatusSource is the part of a *storage.Server that its registration reads.
 type StatusSource interface {
 	GetStatus(allVolumes bool) storagerpc.Status
 	WaitForStatusChange(timeout time.Duration)
+	MayHoldReplicas() bool
 }
 
 // StorageProcess describes one run of a storage server.
@@ -113,11 +114,17 @@ func (r *StorageRegistration) isRolledBack(current *clustermap.Map) bool {
 		r.initialDisk.Joined && r.initialDisk.ID == disk.ID && current.IsDiskRolledBack(r.process.Node.Name, disk.ID, r.initialDisk.MapVersion)
 }
 
+// mayDiscardDisk reports whether a rolled-back disk may take a new ID. Every disk of a removed server counts as rolled back.
+// One without a replica has nothing that a restore could need, so it waits for other servers no more than an empty one does (R32).
+func (r *StorageRegistration) mayDiscardDisk(current *clustermap.Map) bool {
+	return r.mayTakeNewID || current.FindStorageServer(r.process.Node.Name) == nil && !r.process.Server.MayHoldReplicas()
+}
+
 // updateDisk gives an empty or rolled-back disk a new ID, to which no volume is assigned (R23), and records the map's position (R24, R32).
 func (r *StorageRegistration) updateDisk(current *clustermap.Map) error {
 	store, isRolledBack, wasListed := r.process.Disk, r.isRolledBack(current), r.wasListed.Load()
 	disk := store.GetDisk()
-	if disk.Joined && (disk.CreationID != current.CreationID || !current.AdmitsDisk(disk.GetPosition())) || isRolledBack && !r.mayTakeNewID {
+	if disk.Joined && (disk.CreationID != current.CreationID || !current.AdmitsDisk(disk.GetPosition())) || isRolledBack && !r.mayDiscardDisk(current) {
 		return nil // The disk stays unchanged while the controller refuses it.
 	}
 	if !disk.Joined || isRolledBack {

@@ -168,7 +168,7 @@ type Status struct {
 	RefillBytes int64
 	// UsedBytes is the sum over all of the server's replicas.
 	UsedBytes int64
-	// ListedVolumeCount counts the volumes that refer to the server in its map, and the removed ones that a download holds.
+	// ListedVolumeCount counts the volumes that refer to the server in its map, and the removed ones that a download holds or that are being deleted.
 	ListedVolumeCount int
 	// DiskError is why the disk counts as failed, or is empty.
 	DiskError string
