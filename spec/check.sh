@@ -71,6 +71,10 @@ check_copies() {
 	check_case copies keeps_three_copies MUTANT_CONFIRMATION_BEFORE_SETTING
 	check_case copies has_all_copies MUTANT_COPY_WITHOUT_SEAL
 	check_case copies has_all_copies MUTANT_ADD_A_STALE_COPY
+	check_case conversion pass
+	check_case conversion row_covers_pointers MUTANT_SCAN_BEFORE_SETTING
+	check_case conversion row_covers_pointers MUTANT_REMOVE_ANY_ROW
+	check_case conversion has_third_copy MUTANT_COUNT_ENDS_CONVERSION
 }
 
 check_corruption() {
