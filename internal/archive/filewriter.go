@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"tenure/internal/archive/store"
@@ -30,8 +31,10 @@ type FileWriter struct {
 	chunks      []*buffer.Buffer
 	openBytes   int
 	storedBytes int64
-	lastStored  FileID
-	err         error
+	// attempted has each file that may exist.
+	attempted  []FileID
+	lastStored FileID
+	err        error
 }
 
 // NewFileWriter returns a writer that stores a file once it has targetBytes. drawNonce returns random numbers.
@@ -78,11 +81,30 @@ func (w *FileWriter) Finish() (storedBytes int64, last FileID, err error) {
 	return w.storedBytes, w.lastStored, err
 }
 
+// DeleteFiles follows Finish, and deletes the writer's files that are not in needed, a result of ListFiles.
+func (w *FileWriter) DeleteFiles(needed map[FileID]int64) error {
+	var names []string
+	for _, id := range w.attempted {
+		if _, isNeeded := needed[id]; !isNeeded {
+			names = append(names, id.GetName())
+		}
+	}
+	for batch := range slices.Chunk(names, deleteBatchSize) {
+		if err := w.target.Delete(batch...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // storeAndUnlock stores the open file if it has minBytes. It returns the first error of any call, since that may have lost the spans of others.
 func (w *FileWriter) storeAndUnlock(minBytes int) error {
 	id, chunks, size, err := w.open, w.chunks, w.openBytes, w.err
 	if err != nil || size >= minBytes {
 		w.chunks, w.openBytes = nil, 0
+	}
+	if err == nil && size >= minBytes {
+		w.attempted = append(w.attempted, id)
 	}
 	w.mutex.Unlock()
 	if err != nil || size < minBytes {

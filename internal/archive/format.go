@@ -48,6 +48,7 @@ type Point struct {
 	// Map is the map of the cut, without servers, volumes, the assignments of shards and the settings of the backup.
 	Map clustermap.Map
 	// Buckets lists, in ascending order, the buckets of Map that the point includes. Runs may hold entries of others, which are not part of it.
+	// From cluster version 13, it also has recently deleted ones, whose objects are only outcomes (R21).
 	Buckets []clustermap.BucketID
 	// Shards is indexed by ShardID.
 	Shards []Shard
@@ -74,7 +75,7 @@ func GetPolicy(settings *clustermap.BackupSettings) *Policy {
 type Shard struct {
 	// Runs is ordered newest first. The entry of a key in a newer run replaces those in older ones.
 	Runs []Run
-	// MapVersion is that of the cut at which the shard was last shipped, or 0 if it never was.
+	// MapVersion is that of the cut at which the shard was last shipped, or 0 if it never was or lacks a body that was unreadable.
 	MapVersion clustermap.Version
 	// Epoch and FlushSequence identify the shard's latest flush before that cut.
 	Epoch         clustermap.Version
@@ -150,6 +151,8 @@ type FileUse struct {
 	End, LiveBytes int64
 	// WrittenBytes is the highest LiveBytes that File has had in this run, or in one that it replaces. Only the release of cluster version 11 reads it.
 	WrittenBytes int64
+	// SpanCount is the number of the spans, or 0 if it is unknown.
+	SpanCount int64 `since:"13"`
 }
 
 // fileList is a part of the list of the files that a run's blocks or bodies are in.

@@ -35,3 +35,20 @@ func ClaimOwnership(target store.Store, clusterVersion uint32, header *Header) e
 	}
 	return err
 }
+
+// ReadHeaderCopy returns the header that the archive's only owner has stored with its claim, or nil.
+func ReadHeaderCopy(source store.Store) (*Header, error) {
+	var names []string
+	err := store.VisitFiles(source, ownerPrefix, func(file store.File) error {
+		names = append(names, file.Name)
+		return nil
+	})
+	if err != nil || len(names) != 1 {
+		return nil, err
+	}
+	var header Header
+	if _, err = readRecord(source, names[0], &header); IsDamage(err) {
+		return nil, nil
+	}
+	return &header, err
+}

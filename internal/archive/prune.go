@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -30,19 +32,13 @@ func Prune(target store.Store, chain Chain, keepFrom clustermap.ClusterTime, now
 	for keptIndex+1 < len(ids) && ids[keptIndex+1].ClusterTime <= keepFrom && ids[keptIndex].Round < pinnedRound {
 		keptIndex++
 	}
-	oldest, _, err := ReadPoint(target, ids[keptIndex])
-	if err == nil {
-		err = oldest.CheckCluster(chain.CreationID)
-	}
-	if err != nil {
-		return 0, err
-	}
-	needed, err := ListFiles(target, oldest)
+	oldest := ids[keptIndex]
+	needed, expiredIDs, err := planPruning(target, chain, ids, keptIndex)
 	if err != nil {
 		return 0, err
 	}
 	// The points go first, so that none that is listed lacks a file.
-	for expired := range slices.Chunk(ids[:keptIndex], deleteBatchSize) {
+	for expired := range slices.Chunk(expiredIDs, deleteBatchSize) {
 		names := make([]string, len(expired))
 		for index, id := range expired {
 			names[index] = id.GetName()
@@ -66,6 +62,33 @@ func Prune(target store.Store, chain Chain, keepFrom clustermap.ClusterTime, now
 		}
 	}
 	return deletedCount, nil
+}
+
+// planPruning returns the earlier files that the points from ids[keptIndex] on need, and the points to delete.
+// A damaged point hides some of its files, so it adds those of the later points up to a complete one, and keeps the last complete one before.
+func planPruning(source store.Store, chain Chain, ids []PointID, keptIndex int) (needed map[FileID]int64, expired []PointID, err error) {
+	survey := &fileSurvey{source: source, chain: chain, newest: ids[len(ids)-1], needed: map[FileID]int64{}, isRunComplete: map[Span]bool{}}
+	index, isComplete := keptIndex, false
+	for ; !isComplete; index++ {
+		if index == len(ids) {
+			return nil, nil, fmt.Errorf("%s has unknown files: %w", survey.newest.GetName(), ErrDamaged)
+		}
+		if isComplete, err = survey.addPoint(ids[index]); err != nil {
+			return nil, nil, err
+		}
+	}
+	expired = slices.Clone(ids[:keptIndex])
+	for earlier := keptIndex - 1; earlier >= 0 && index > keptIndex+1; earlier-- {
+		trial := *survey
+		trial.needed, trial.isRunComplete = map[FileID]int64{}, map[Span]bool{}
+		if isComplete, err = trial.addPoint(ids[earlier]); err != nil {
+			return nil, nil, err
+		} else if isComplete {
+			maps.Copy(survey.needed, trial.needed)
+			return survey.needed, slices.Delete(expired, earlier, earlier+1), nil
+		}
+	}
+	return survey.needed, expired, nil
 }
 
 // deleteFiles deletes the files of kind from the rounds before endRound, unless they are needed.

@@ -17,6 +17,9 @@ const fileUseBytes = 32
 
 // RunWriter builds a run from entries in ascending order. It holds one block for each level, and a FileUse for each file.
 type RunWriter struct {
+	// CountsSpans sets FileUse.SpanCount, which needs ClaimVersion.
+	CountsSpans bool
+
 	output               *FileWriter
 	blockBytes           int
 	levels               []openBlock
@@ -46,7 +49,10 @@ func (w *RunWriter) AddEntry(entry *Entry) error {
 
 func (w *RunWriter) recordUse(span Span) {
 	use := w.files[span.File]
-	w.files[span.File] = FileUse{File: span.File, End: max(use.End, span.GetEnd()), LiveBytes: use.LiveBytes + span.Length}
+	if use.File, use.End, use.LiveBytes = span.File, max(use.End, span.GetEnd()), use.LiveBytes+span.Length; w.CountsSpans {
+		use.SpanCount++
+	}
+	w.files[span.File] = use
 }
 
 func (w *RunWriter) addToLevel(level int, entry *Entry) error {

@@ -108,13 +108,17 @@ func (f *sourceFlags) isUsed() (bool, error) {
 
 // parseLocalTime refuses a text that needs the machine's zone if that is unknown. Package time takes a TZ that names no zone file for UTC.
 func parseLocalTime(text string) (time.Time, error) {
-	now, zoneName := time.Now(), strings.TrimPrefix(os.Getenv("TZ"), ":")
+	now, rule := time.Now(), strings.TrimPrefix(os.Getenv("TZ"), ":")
+	if time.Local.String() != "UTC" || rule == "" || rule == "UTC" {
+		return archiverestore.ParseTime(text, now)
+	}
+	if zone, isValid := archiverestore.ParseZoneRule(rule); isValid {
+		return archiverestore.ParseTime(text, now.In(zone))
+	}
 	moment, err := archiverestore.ParseTime(text, now)
-	if time.Local.String() == "UTC" && !slices.Contains([]string{"", "UTC", "UTC0"}, zoneName) {
-		// A text without a zone is another instant at this offset, which is the highest, so it is not refused as one of the future.
-		if shifted, _ := archiverestore.ParseTime(text, now.In(time.FixedZone("", 14*60*60))); !shifted.Equal(moment) {
-			return moment, fmt.Errorf("%q has no zone, and TZ=%q names no zone file; add an offset such as +02:00, or UTC", text, zoneName)
-		}
+	// A text without a zone is another instant at this offset, which is the highest, so it is not refused as one of the future.
+	if shifted, _ := archiverestore.ParseTime(text, now.In(time.FixedZone("", 14*60*60))); !shifted.Equal(moment) {
+		return moment, fmt.Errorf("%q has no zone, and TZ=%q is unknown; add an offset such as +02:00, or UTC", text, rule)
 	}
 	return moment, err
 }
@@ -136,6 +140,13 @@ func (f *sourceFlags) openSource() (source *archiverestore.Source, moment time.T
 	opened, err := store.Open(location)
 	if err == nil {
 		source, err = archiverestore.OpenSource(opened, location.URL)
+	}
+	if err == nil && source.HeaderErr != nil {
+		consequence := "its copy is used"
+		if source.Header.SecretCheck == nil {
+			consequence = "nothing checks that a restored cluster has the archived cluster.secret and a new cluster.id"
+		}
+		fmt.Fprintf(f.command.ErrOrStderr(), "Warning: %v; %s\n", source.HeaderErr, consequence)
 	}
 	if err != nil || f.client == nil {
 		return source, moment, err

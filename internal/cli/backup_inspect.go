@@ -178,7 +178,7 @@ It names each file that is missing, truncated or damaged, and then fails.`,
 		} else if len(intact) == 0 {
 			return errors.New("every selected restore point has expired during the check")
 		}
-		return nil
+		return source.HeaderErr
 	}
 	return command
 }

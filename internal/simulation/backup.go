@@ -35,6 +35,8 @@ type simulatedArchive struct {
 	// errorProbability is the share of the calls that fail, before or after their effect. maxDelay bounds the extra latency of a call.
 	errorProbability float64
 	maxDelay         time.Duration
+	// capacityBytes, unless it is 0, is the size from which puts fail.
+	capacityBytes int64
 	// putDelay is added to each put.
 	putDelay time.Duration
 	// packListDelay is added to each listing of the packs, which precedes a pruning.
@@ -70,6 +72,11 @@ func newSimulatedArchive(c *cluster) *simulatedArchive {
 	return created
 }
 
+func (a *simulatedArchive) measureBytes(prefix string) (byteCount int64) {
+	_ = store.VisitFiles(a.files, prefix, func(file store.File) error { byteCount += file.SizeBytes; return nil })
+	return byteCount
+}
+
 // connectArchive gives the process of a metadata server its access to the archive.
 func (c *cluster) connectArchive(process *simulator.Process, environment *role.Environment) {
 	a := c.archive
@@ -83,6 +90,9 @@ func (c *cluster) connectArchive(process *simulator.Process, environment *role.E
 			if a.lastListedPrefix = name; name == "packs/" && a.packListDelay > 0 {
 				process.Sleep(a.packListDelay)
 			}
+		}
+		if operation == storetest.OperationPut && a.capacityBytes > 0 && a.measureBytes("") >= a.capacityBytes {
+			return errInjectedArchiveFailure
 		}
 		hasFailed := c.DrawChance(a.errorProbability)
 		if hasFailed && c.DrawChance(0.5) {

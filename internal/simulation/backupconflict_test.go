@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/archive"
+	"tenure/internal/archive/store"
 	"tenure/internal/archive/store/storetest"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/role"
@@ -109,5 +111,20 @@ func TestPrunedClaimHidesNoClone(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, f.archive.files.Delete(ids[len(ids)-1].GetName(), claims[len(claims)-1].Name))
 		require.Empty(t, f.requireNoPruning(10*time.Second))
+	})
+}
+
+// Bug 1338.
+func TestHeaderIsRepairedOnlyBesideTheClustersOwnPoint(t *testing.T) {
+	runPruningTest(t, func(f *backupFixture) {
+		require.NoError(t, f.archive.files.Put(archive.HeaderName, []byte("damaged")))
+		require.NoError(t, f.checkFinalPoint(f.settings))
+
+		f.waitForIdleBackup()
+		f.archive.checker.isSuspended = true
+		require.NoError(t, store.VisitFiles(f.archive.files, "", func(file store.File) error { return f.archive.files.Delete(file.Name) }))
+		f.waitForCondition("the report", time.Minute, func() bool { return strings.Contains(f.maps.latest.Backup.Progress.Failure, "mount it") })
+		_, err := archive.ReadHeader(f.archive.files)
+		require.ErrorIs(t, err, store.ErrNotFound)
 	})
 }

@@ -72,6 +72,16 @@ func (f *backupFixture) deleteObjects(names []object.Name) {
 	}
 }
 
+func (f *backupFixture) crashReplicas(id clustermap.VolumeID) (replicas []clustermap.Replica, restarts []func()) {
+	replicas = f.maps.latest.FindVolume(id).Replicas
+	for _, n := range f.listNodes(roleStorage) {
+		if slices.ContainsFunc(replicas, func(replica clustermap.Replica) bool { return replica.Server == n.name }) {
+			restarts = append(restarts, f.crashNode(n))
+		}
+	}
+	return replicas, restarts
+}
+
 func (f *backupFixture) countListed(volumes map[clustermap.VolumeID]bool) (count int) {
 	for id := range volumes {
 		if f.maps.latest.FindVolume(id) != nil {
@@ -297,12 +307,7 @@ func TestUnreachableBodyStopsRestorePointsUntilItIsDeclaredLost(t *testing.T) {
 	runPlacementTest(t, scenario, func(placement *placementFixture) {
 		f := &backupFixture{placement, newBackupSettings(time.Second, time.Hour)}
 		names, volumes := f.putObjects(mainBucket, "", 1)
-		replicas := f.maps.latest.FindVolume(slices.Collect(maps.Keys(volumes))[0]).Replicas
-		for _, n := range f.listNodes(roleStorage) {
-			if slices.ContainsFunc(replicas, func(replica clustermap.Replica) bool { return replica.Server == n.name }) {
-				f.crashNode(n)
-			}
-		}
+		replicas, _ := f.crashReplicas(slices.Collect(maps.Keys(volumes))[0])
 		f.startBackup()
 		f.waitForCondition("the report", time.Minute, func() bool { return strings.Contains(f.maps.latest.Backup.Progress.Failure, "read the body") })
 		require.Zero(t, f.maps.latest.Backup.Progress.PointRound)

@@ -1,15 +1,17 @@
 package simulation
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/archive/store"
+	"tenure/internal/archive/store/storetest"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
+	"tenure/internal/platform/knownissue"
 )
 
 // Bug 1120. The shard of the remaining object has lost nothing, and the other shard of its owner needs nothing of their pack.
@@ -31,9 +33,91 @@ func TestPackIsFreedWhenOnlyOtherShardsHaveDeletedBodies(t *testing.T) {
 
 		f.deleteObjects(slices.DeleteFunc(others, isBesideKept))
 		f.Sleep(4 * keep)
-		var packBytes int64
-		require.NoError(t, store.VisitFiles(f.archive.files, "packs/", func(file store.File) error { packBytes += file.SizeBytes; return nil }))
-		require.Less(t, packBytes, int64(2*objectBytes))
+		require.Less(t, f.archive.measureBytes("packs/"), int64(2*objectBytes))
 		require.NoError(t, f.checkFinalPoint(f.settings))
 	})
+}
+
+// Bug 1339. The first round needs more than the archive's capacity.
+func TestFullArchiveIsFreedOfAFailedRound(t *testing.T) {
+	runBackupTest(t, time.Second, func(options *role.Options) { options.Archiver.FileBytes, options.Archiver.BatchBytes = 1, 1 }, func(f *backupFixture) {
+		names, _ := f.putObjects(mainBucket, "", 120)
+		f.archive.capacityBytes = 120_000
+		f.startBackup()
+		f.waitForCondition("the failure", time.Minute, func() bool { return f.maps.latest.Backup.Progress.Failure != "" })
+		f.deleteObjects(names[10:])
+		require.NoError(t, f.checkFinalPoint(f.settings))
+	})
+}
+
+// runUnreadableBodyTest calls repair after the rounds have failed at one object for two minutes. Its key is between the others of its shard.
+func runUnreadableBodyTest(t *testing.T, repair func(f *backupFixture, unreadable []object.Name, restarts []func())) {
+	scenario := newPlacementScenario(1, 1, 1)
+	scenario.HasBackup, scenario.StorageCount, scenario.Options.Archiver.BatchBytes = true, 4, 1
+	runPlacementTest(t, scenario, func(placement *placementFixture) {
+		f := &backupFixture{placement, newBackupSettings(time.Second, time.Hour)}
+		unreadable, volumes := f.putObjects(mainBucket, "m", 1)
+		_, restarts := f.crashReplicas(slices.Collect(maps.Keys(volumes))[0])
+		f.Sleep(10 * time.Second)
+		earlier, _ := f.putObjects(mainBucket, "a", 20)
+		f.putObjects(mainBucket, "z", 5)
+		f.startBackup()
+		f.Sleep(2 * time.Minute)
+		require.Contains(t, f.maps.latest.Backup.Progress.Failure, "read the body")
+		require.Zero(t, f.maps.latest.Backup.Progress.PointRound)
+		require.InDelta(t, 4000*len(earlier), f.archive.measureBytes("packs/"), 8000)
+		repair(f, unreadable, restarts)
+		require.NoError(t, f.checkFinalPoint(f.settings))
+	})
+}
+
+// Bug 1339.
+func TestUnreadableObjectShipsNoOtherTwice(t *testing.T) {
+	runUnreadableBodyTest(t, func(f *backupFixture, unreadable []object.Name, _ []func()) { f.deleteObjects(unreadable) })
+}
+
+func TestBodyThatWasUnreadableReachesTheNextPoint(t *testing.T) {
+	runUnreadableBodyTest(t, func(_ *backupFixture, _ []object.Name, restarts []func()) {
+		for _, restart := range restarts {
+			restart()
+		}
+	})
+}
+
+// Bug 1345.
+func TestOneDeletedBodyLeavesTheArchiveWithinThreePeriods(t *testing.T) {
+	const keep = 20 * time.Second
+	runBackupTest(t, time.Second, func(*role.Options) {}, func(f *backupFixture) {
+		names, _ := f.putObjects(mainBucket, "", 60)
+		f.settings.Keep = keep
+		require.NoError(t, f.checkFinalPoint(f.settings))
+		f.deleteObjects(names[:1])
+		f.Sleep(3 * keep)
+		packs, err := storetest.ListSortedFiles(f.archive.files, "packs/")
+		require.NoError(t, err)
+		require.Equal(t, int64(len(names)-1)*(4000+8), f.archive.measureBytes("packs/"))
+		f.Sleep(2 * keep)
+		later, err := storetest.ListSortedFiles(f.archive.files, "packs/")
+		require.NoError(t, err)
+		require.Equal(t, packs, later, "a pack without a deleted body was copied")
+		require.NoError(t, f.checkFinalPoint(f.settings))
+	})
+}
+
+func TestCrashedRoundLeavesNoFullArchive(t *testing.T) {
+	var violation error
+	runBackupTest(t, time.Second, func(options *role.Options) { options.Archiver.FileBytes, options.Archiver.BatchBytes = 1, 1 }, func(f *backupFixture) {
+		names, _ := f.putObjects(mainBucket, "", 120)
+		f.archive.capacityBytes, f.archive.putDelay = 120_000, time.Second
+		f.startBackup()
+		require.True(t, f.WaitUntil(time.Minute, func() bool { return f.archive.measureBytes("") >= f.archive.capacityBytes }))
+		for _, n := range f.listNodes(roleMetadata) {
+			f.crashNode(n)()
+		}
+		f.archive.putDelay = 0
+		f.Sleep(15 * time.Second)
+		f.deleteObjects(names[10:])
+		_, violation = f.createPoint(f.settings)
+	})
+	knownissue.Check(t, 1470, violation)
 }

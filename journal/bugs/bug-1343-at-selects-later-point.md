@@ -4,6 +4,6 @@
 
 **Cause.** Go takes a `TZ` that names no zone file for UTC. The time of yesterday was built on today's date, where it did not exist. A time that a change of the zone skips or repeats was resolved without a word.
 
-**Fix.** The date is computed first. A time that needs an unknown zone, or that is not exactly one instant in its zone, is refused. The command prints how it has read `--at`.
+**Fix.** The date is computed first, and a POSIX rule in `TZ` is obeyed. A time that needs an unknown zone, or that is not exactly one instant in its zone, is refused. The command prints how it has read `--at`.
 
 **Test.** `TestTimeAroundAChangeOfZoneIsExactOrRefused` and `TestPrefixRestore`.

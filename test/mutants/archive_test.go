@@ -14,7 +14,7 @@ func init() {
 			setTest("internal/cluster/clustermap", "TestOnlyOneRoundContinuesAHead"),
 		newMutant(49, "pruning deletes the files of later rounds", "archive/prune.go", "if isValid && id.Round >= endRound {", "if false {").
 			setTest("internal/archive", pruningTest),
-		newMutant(49, "pruning leaves the expired points listed", "archive/prune.go", "ids[:keptIndex], deleteBatchSize", "ids[:0], deleteBatchSize").
+		newMutant(49, "pruning leaves the expired points listed", "archive/prune.go", "expiredIDs, deleteBatchSize", "expiredIDs[:0], deleteBatchSize").
 			setTest("internal/archive", pruningTest),
 		newMutant(63, "a writer ignores another's claim", "metadata/archiver/conflict.go", "} else if isContested {", "} else if isContested && false {").
 			setTest("internal/simulation", "TestOnlyOneCloneContinuesAnArchive"),
@@ -28,6 +28,10 @@ func init() {
 			setTest("internal/simulation", "TestPruningObeysThePresentSettings"),
 		newMutant(64, "pruning outlasts a stop", "metadata/archiver/pruning.go", "err == nil && (!c.isCoordinator(current) ||", "err == nil && (").
 			setTest("internal/simulation", "TestPruningObeysThePresentSettings"),
+		newMutant(49, "pruning trusts the files of a damaged point", "archive/prune.go", "for ; !isComplete; index++ {", "for ; index == keptIndex; index++ {").
+			setTest("internal/archive", "TestPruningPassesADamagedPoint"),
+		newMutant(50, "a shard without a body is not scanned again", "metadata/archiver/shardwriter.go", "state.MapVersion = 0", "_ = state").
+			setTest("internal/simulation", "TestBodyThatWasUnreadableReachesTheNextPoint"),
 		newMutant(60, "pruning lists the pins only once", "archive/prune.go", " || pinnedRound < oldest.Round", "").
 			setTest("internal/archive", "TestPruningKeepsAPinnedPointUntilThePinExpires"),
 		newMutant(50, "the journal lacks tombstones", "metadata/index/merge.go", " && !r.isJournaled", "").

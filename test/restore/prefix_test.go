@@ -172,8 +172,10 @@ func (s *archivedSite) checkMistakes() {
 	} {
 		s.requireFailure(expected, arguments...)
 	}
-	s.environment = []string{"TZ=JST-9"} // Bug 1343.
-	s.requireFailure(`TZ="JST-9"`, "backup", "list", "--from", s.directory, "--at", "2020-01-31 14:05")
+	s.environment = []string{"TZ=CET-1CEST,M3.5.0,M10.5.0/3"} // Bug 1343.
+	require.Contains(s.t, s.runCommand("backup", "list", "--from", s.directory, "--at", "2020-07-31 14:05"), "is 2020-07-31T12:05:00.000Z")
+	s.environment = []string{"TZ=Asia/Unknown"}
+	s.requireFailure(`TZ="Asia/Unknown"`, "backup", "list", "--from", s.directory, "--at", "2020-01-31 14:05")
 	require.Contains(s.t, s.runCommand("backup", "list", "--from", s.directory, "--at", "2020-01-31 14:05 +09"), "is 2020-01-31T05:05:00.000Z")
 	require.NotContains(s.t, strings.ToLower(s.runCommand("bucket", "list")), "unused")
 }

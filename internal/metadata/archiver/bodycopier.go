@@ -30,6 +30,9 @@ type bodyCopier struct {
 	run   *archive.RunWriter
 	// lacksBodies is as in shippedShard.
 	lacksBodies bool
+	// hasCopies is set once a pack has a body for run. unreadableErr is set if a later body was unreadable, and none is copied from then on.
+	hasCopies     bool
+	unreadableErr error
 
 	pending []pendingEntry
 	// reads has the pieces of pending, with pendingBytes in all.
@@ -48,6 +51,9 @@ type pendingEntry struct {
 
 // addEntry copies pieces, unless that is empty, as the body of entry. An entry that has a body already, or is lost, stays so if the copy fails.
 func (c *bodyCopier) addEntry(entry archive.Entry, pieces []object.Piece) error {
+	if c.unreadableErr != nil {
+		pieces = nil
+	}
 	var size int64
 	for _, piece := range pieces {
 		size += piece.Length
@@ -83,11 +89,11 @@ func (c *bodyCopier) keepPace(cost int64) error {
 	return err
 }
 
-// setBody gives entry the result of its copy. It returns readErr unless the shard can do without the copy.
+// setBody gives entry the result of its copy. It returns readErr unless the shard can do without the copy, or has copies to keep.
 func (c *bodyCopier) setBody(entry *archive.Entry, spans []archive.Span, readErr error) error {
 	switch {
 	case readErr == nil:
-		entry.Body, entry.IsLost = spans, false
+		entry.Body, entry.IsLost, c.hasCopies = spans, false, true
 	case len(entry.Body) > 0 || entry.IsLost:
 	case errors.Is(readErr, extent.ErrGone):
 		entry.IsLost, c.lacksBodies = true, true
@@ -95,7 +101,11 @@ func (c *bodyCopier) setBody(entry *archive.Entry, spans []archive.Span, readErr
 		entry.IsLost = true
 		c.hasLostBody.Store(true)
 	default:
-		return fmt.Errorf("read the body of index key %q in bucket ID=%d: %w", entry.Key, entry.Bucket, readErr)
+		err := fmt.Errorf("read the body of index key %q in bucket ID=%d: %w", entry.Key, entry.Bucket, readErr)
+		if !c.hasCopies {
+			return err
+		}
+		c.unreadableErr = cmp.Or(c.unreadableErr, err)
 	}
 	return nil
 }
@@ -191,7 +201,7 @@ func (c *bodyCopier) flushBatch() error {
 	for position := 0; position < len(c.pending) && err == nil; position++ {
 		entry := &c.pending[position]
 		if entry.pieceCount > 0 && entry.err == nil {
-			entry.Body, entry.IsLost, spans = spans[:1:1], false, spans[1:]
+			entry.Body, entry.IsLost, spans, c.hasCopies = spans[:1:1], false, spans[1:], true
 		}
 		if err = c.run.AddEntry(&entry.Entry); position%entriesPerYield == entriesPerYield-1 {
 			sched.YieldToRequests()

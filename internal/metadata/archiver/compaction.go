@@ -16,7 +16,7 @@ const (
 	// The newest runs are merged once they have mergeRatio times the entries of the largest. None counts as smaller than minRunEntryCount.
 	mergeRatio       = 3
 	minRunEntryCount = 256
-	// maxRepackedBytes limits the bodies that one merge of a shard ships again, since the restore point waits for them.
+	// maxRepackedBytes limits the bodies that one merge of a shard ships again, since the restore point waits for them. The next round continues.
 	maxRepackedBytes = 1 << 30
 )
 
@@ -25,7 +25,9 @@ const (
 func countMergedRuns(id clustermap.ShardID, base *archive.Shard, now clustermap.ClusterTime, keep time.Duration) (count int) {
 	// The shards' periods differ, so they do not merge in one round.
 	const stepCount = 1021
-	period := keep - keep/2/stepCount*time.Duration(int(id)*631%stepCount)
+	// A deleted body waits for two merges, a survey, keep and a pruning. Together those take at most three times keep.
+	longest := keep - 2*getPruneInterval(keep)
+	period := longest - longest/2/stepCount*time.Duration(int(id)*631%stepCount)
 	if base.MergedAt.Add(period) <= now {
 		return len(base.Runs)
 	}
@@ -81,10 +83,11 @@ func (s *shipment) getSparsePacks() map[archive.FileID]bool {
 	return survey.sparsePacks
 }
 
-// selectSparsePacks returns the sparse packs among a shard's totals, those with the least to copy first.
-func (s *shipment) selectSparsePacks(totals map[archive.FileID]archive.FileUse) map[archive.FileID]bool {
-	if len(totals) == 0 {
-		return nil
+// selectSparsePacks returns the sparse packs among a shard's totals, those with the least to copy first, and whether that is all of them.
+func (s *shipment) selectSparsePacks(totals map[archive.FileID]archive.FileUse) (selected map[archive.FileID]bool, isComplete bool) {
+	// The copies must not keep a nearly full archive from getting a restore point.
+	if len(totals) == 0 || s.hasFailedPut.Load() {
+		return nil, true
 	}
 	isSparse := s.getSparsePacks()
 	sparse := slices.DeleteFunc(slices.Collect(maps.Values(totals)), func(use archive.FileUse) bool { return !isSparse[use.File] })
@@ -97,5 +100,5 @@ func (s *shipment) selectSparsePacks(totals map[archive.FileID]archive.FileUse) 
 			selected[use.File] = true
 		}
 	}
-	return selected
+	return selected, len(selected) == len(sparse)
 }

@@ -165,6 +165,9 @@ func (c *coordinator) runRound() error {
 	}
 	backup, startTime := current.Backup, c.Endpoint.Runtime.Now()
 	target, err := c.openArchive(&backup.Settings)
+	if (archive.IsDamage(err) || errors.Is(err, errNoHeader)) && c.repairHeader(target.boundedStore, current) == nil {
+		err = target.checkHeader()
+	}
 	if err != nil {
 		return err
 	}
@@ -191,7 +194,7 @@ func (c *coordinator) shipRound(target store.Store, current *clustermap.Map, bas
 	}
 	head, missingFiles := newHead(current.Version, &backup.Settings, base, cut), c.missingFiles.Load()
 	result := c.shipHead(target, backup, cut, head, *cmp.Or(missingFiles, new([]archive.FileID)))
-	if result.err != nil && result.pendingCount == len(head.Shards) {
+	if result.err != nil && !result.hasShards {
 		return result.err
 	}
 	// Between the points of a long interval, a round only keeps the journals short.

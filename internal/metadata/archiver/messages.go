@@ -84,7 +84,7 @@ type shipReply struct {
 type shippedShard struct {
 	ID    clustermap.ShardID
 	State archive.Shard
-	// LacksBodies is set if collection has deleted a body first. Its entry has changed since the cut, so the next round corrects it.
+	// LacksBodies is set if collection has deleted a body first, whose entry has changed since the cut, or if one was unreadable. The next round corrects it.
 	LacksBodies bool
 }
 

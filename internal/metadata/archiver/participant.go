@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/archive"
@@ -32,6 +33,8 @@ type participant struct {
 	// changed is broadcast when a shipment ends, or its pace changes.
 	changed sched.Condition
 	survey  packSurvey
+	// hasFailedPut is set if the last shipment could not store a file, perhaps for lack of space.
+	hasFailedPut atomic.Bool
 
 	mutex   sync.Mutex
 	current *ownerRound

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tenure/internal/archive"
@@ -97,6 +98,9 @@ func (e *environment) claimArchive(target store.Store, newID uint64) (uint64, er
 	if err != nil {
 		return 0, err
 	}
+	if err := e.repairHeader(target, current); err != nil {
+		return 0, err
+	}
 	header, err := archive.ReadHeader(target)
 	switch {
 	case err == nil && (header.ClusterID != e.ClusterID || !bytes.Equal(header.SecretCheck, e.SecretCheck)):
@@ -123,4 +127,32 @@ func (e *environment) claimArchive(target store.Store, newID uint64) (uint64, er
 		}
 	}
 	return newID, archive.WriteHeader(target, e.getClusterVersion(), header)
+}
+
+// repairHeader replaces a damaged or absent header, if target has restore points that are known to be this cluster's. An empty mount point has none.
+func (e *environment) repairHeader(target store.Store, current *clustermap.Map) error {
+	if _, err := archive.ReadHeader(target); !archive.IsDamage(err) {
+		return err
+	}
+	ids, err := archive.ListPoints(target)
+	if err != nil || len(ids) == 0 {
+		return err
+	}
+	header, err := archive.ReadHeaderCopy(target)
+	if backup := current.Backup; err == nil && header == nil && backup != nil && slices.ContainsFunc(ids, func(id archive.PointID) bool {
+		return id.Round == backup.Progress.PointRound && id.Time == backup.Progress.PointTime
+	}) {
+		header = &archive.Header{ID: backup.Settings.ArchiveID, ClusterID: backup.Settings.ClusterID, CreationID: current.CreationID, SecretCheck: e.SecretCheck}
+	}
+	if err != nil || header == nil || header.ClusterID != e.ClusterID || header.CreationID != current.CreationID {
+		return err
+	}
+	e.Logger.Warn("the archive's header is damaged or absent; storing it again")
+	if err := archive.WriteHeader(target, e.getClusterVersion(), header); err != nil {
+		return err
+	}
+	if _, err = target.Get(ids[len(ids)-1].GetName(), 0, 1); errors.Is(err, store.ErrNotFound) { // The mount has ended meanwhile.
+		err = errors.Join(err, target.Delete(archive.HeaderName))
+	}
+	return err
 }

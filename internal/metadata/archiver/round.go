@@ -34,7 +34,23 @@ func newHead(round clustermap.Version, settings *clustermap.BackupSettings, base
 			head.ScanBefore = current.Version
 		}
 	}
+	if current.ClusterVersion >= archive.ClaimVersion {
+		head.Buckets = append(head.Buckets, listDeletedBuckets(settings, base, current)...)
+		slices.Sort(head.Buckets)
+	}
 	return head
+}
+
+// listDeletedBuckets returns the deleted buckets whose covered objects still answer retries (R21), unless the archive has omitted them.
+func listDeletedBuckets(settings *clustermap.BackupSettings, base *archive.Point, current *clustermap.Map) (ids []clustermap.BucketID) {
+	for _, outcome := range current.Outcomes {
+		id := outcome.DeletedBucketID
+		isComplete := id >= base.Map.NextBucketID || base.IncludesBucket(id)
+		if current.IsBucketDeleted(id) && isComplete && settings.IncludesBucket(&clustermap.Bucket{Name: outcome.DeletedBucketName}) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // stripMap returns what a restore needs of current.
@@ -49,7 +65,9 @@ func stripMap(current *clustermap.Map) clustermap.Map {
 
 // roundResult is what the owners have added to a head.
 type roundResult struct {
-	pendingCount                int
+	pendingCount int
+	// hasShards is set if an owner has stored a shard, which may still be pending.
+	hasShards                   bool
 	hasLostBody, hasMissingFile bool
 	// err is the cause of one of the pending shards. It is nil if they only need another round.
 	err error
@@ -77,7 +95,7 @@ func (c *coordinator) shipHead(target store.Store, backup *clustermap.Backup, cu
 	for _, reply := range slices.DeleteFunc(replies, func(reply *shipReply) bool { return reply == nil }) {
 		head.AddedBytes, result.hasLostBody = head.AddedBytes+reply.AddedBytes, result.hasLostBody || reply.HasLostBody
 		for _, shipped := range reply.Shards {
-			if head.Shards[shipped.ID] = shipped.State; !shipped.LacksBodies {
+			if head.Shards[shipped.ID], result.hasShards = shipped.State, true; !shipped.LacksBodies {
 				result.pendingCount--
 			}
 		}

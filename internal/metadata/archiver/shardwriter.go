@@ -27,6 +27,7 @@ type shardWriter struct {
 }
 
 // writeShard brings base up to date with shard. Without changes, it scans the shard, and takes only bodies from base.
+// After an unreadable body, it may return the shard with the earlier bodies beside the error.
 func (s *shipment) writeShard(shard *metadata.CutShard, base archive.Shard, changes *index.EntryCursor, pacer *shardPacer) (*shippedShard, error) {
 	mergedCount := countMergedRuns(shard.ID, &base, s.request.ClusterTime, s.round.keep)
 	if needsRepair, err := s.needsMissingPack(base.Runs); err != nil {
@@ -49,9 +50,13 @@ func (s *shipment) writeShard(shard *metadata.CutShard, base archive.Shard, chan
 	position := shard.Snapshot.GetFlushPosition()
 	state := archive.Shard{MapVersion: s.request.MapVersion, Epoch: position.Epoch, FlushSequence: position.Sequence, MergedAt: base.MergedAt}
 	if w.isOldest = mergedCount == len(base.Runs); w.isOldest {
-		w.sparsePacks, state.MergedAt = s.selectSparsePacks(packUses), s.request.ClusterTime
+		var isComplete bool
+		if w.sparsePacks, isComplete = s.selectSparsePacks(packUses); isComplete {
+			state.MergedAt = s.request.ClusterTime
+		}
 	}
 	w.output = &bodyCopier{shipment: s, pacer: pacer, run: archive.NewRunWriter(s.blocks, s.options.BlockBytes, packUses)}
+	w.output.run.CountsSpans = s.usesClaims()
 	if err := w.mergeEntries(); err != nil {
 		return nil, err
 	}
@@ -60,7 +65,10 @@ func (s *shipment) writeShard(shard *metadata.CutShard, base archive.Shard, chan
 		return nil, err
 	}
 	state.Runs = slices.Concat(written, base.Runs[mergedCount:])
-	return &shippedShard{ID: shard.ID, State: state, LacksBodies: w.output.lacksBodies}, nil
+	if err = w.output.unreadableErr; err != nil {
+		state.MapVersion = 0 // R50: the next round scans the shard, and copies the bodies that these runs lack.
+	}
+	return &shippedShard{ID: shard.ID, State: state, LacksBodies: w.output.lacksBodies || err != nil}, err
 }
 
 func (w *shardWriter) mergeEntries() error {
@@ -128,7 +136,7 @@ func (w *shardWriter) addEntry(entry archive.Entry, archived *archive.Entry) (er
 	if !w.includesBucket(entry.Bucket) {
 		return nil
 	}
-	if isOutcome && entry.Date < w.shard.ExpireBefore {
+	if isOutcome && entry.Date < w.shard.ExpireBefore || !isOutcome && w.shard.Map.IsBucketDeleted(entry.Bucket) {
 		entry = archive.Entry{Key: entry.Key, Kind: archive.KindDelete}
 	}
 	switch {

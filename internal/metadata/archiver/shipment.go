@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -97,11 +98,11 @@ func (s *shipment) shipShards(shards []metadata.CutShard) *shipReply {
 		return nil
 	})
 	reply := &shipReply{IsDone: true, HasLostBody: s.hasLostBody.Load()}
+	var finishErr error
 	for _, output := range []*archive.FileWriter{s.packs, s.blocks} {
-		storedBytes, last, finishErr := output.Finish()
-		if s.shippedBytes.Add(storedBytes); finishErr != nil {
-			return &shipReply{IsDone: true, Failure: finishErr.Error()}
-		} else if storedBytes > 0 {
+		storedBytes, last, outputErr := output.Finish()
+		s.shippedBytes.Add(storedBytes)
+		if finishErr = cmp.Or(finishErr, outputErr); storedBytes > 0 {
 			reply.AddedBytes, reply.LastFiles = reply.AddedBytes+storedBytes, append(reply.LastFiles, last)
 		}
 	}
@@ -110,13 +111,34 @@ func (s *shipment) shipShards(shards []metadata.CutShard) *shipReply {
 			reply.Shards = append(reply.Shards, *task.result)
 		}
 	}
+	if s.hasFailedPut.Store(finishErr != nil); finishErr != nil {
+		reply, err = &shipReply{IsDone: true}, finishErr
+	}
 	if err != nil {
-		reply.Failure = err.Error()
+		if reply.Failure = err.Error(); !errors.Is(err, errStoreTimeout) {
+			s.deleteUnusedFiles(reply)
+		}
 	}
 	return reply
 }
 
-// shipShard sets task.result. It replaces the shard's runs if it finds one of them damaged.
+// deleteUnusedFiles deletes the shipment's files that no shard of reply needs. No head can refer to them (R49), and they may fill the archive.
+func (s *shipment) deleteUnusedFiles(reply *shipReply) {
+	var shipped archive.Point
+	for _, shard := range reply.Shards {
+		shipped.Shards = append(shipped.Shards, shard.State)
+	}
+	needed, err := archive.ListFiles(s.round.target, &shipped)
+	if err == nil {
+		reply.LastFiles = slices.DeleteFunc(reply.LastFiles, func(id archive.FileID) bool { return needed[id] == 0 })
+		err = cmp.Or(s.packs.DeleteFiles(needed), s.blocks.DeleteFiles(needed))
+	}
+	if err != nil {
+		s.Logger.Debug("deleting the files of a failed round failed", "error", err)
+	}
+}
+
+// shipShard sets task.result, perhaps beside an error. It replaces the shard's runs if it finds one of them damaged.
 func (s *shipment) shipShard(task *shardTask) (err error) {
 	var changes *index.EntryCursor
 	if task.pacer != nil {

@@ -20,6 +20,7 @@ const (
 
 var (
 	storeBackoff    = sched.Backoff{MinDelay: 50 * time.Millisecond, MaxDelay: time.Second}
+	errNoHeader     = errors.New("has no archive")
 	errStoreTimeout = errors.New("the archive does not answer")
 )
 
@@ -39,12 +40,12 @@ func (e *environment) openStore(settings *clustermap.BackupSettings, creates boo
 }
 
 // openArchive returns the store of a running backup, once its header has shown that it is the archive which the operator has chosen.
-func (e *environment) openArchive(settings *clustermap.BackupSettings) (store.Store, error) {
+func (e *environment) openArchive(settings *clustermap.BackupSettings) (checkedStore, error) {
 	opened := e.openedStore.Load()
 	if opened == nil || !reflect.DeepEqual(&opened.settings, settings) {
 		var err error
 		if opened, err = e.openStore(settings, false); err != nil {
-			return nil, err
+			return checkedStore{}, err
 		}
 		e.openedStore.Store(opened)
 	}
@@ -65,7 +66,7 @@ func (c checkedStore) Put(name string, parts ...[]byte) error {
 func (c checkedStore) checkHeader() error {
 	header, err := archive.ReadHeader(c)
 	if errors.Is(err, store.ErrNotFound) {
-		return fmt.Errorf("%s has no archive; mount it, or stop and start the backup", c.settings.URL)
+		return fmt.Errorf("%s %w; mount it, or stop and start the backup", c.settings.URL, errNoHeader)
 	}
 	if err == nil && header.ID != c.settings.ArchiveID {
 		return fmt.Errorf("%s has archive ID=%016x, expected %016x; mount that one, or stop and start the backup", c.settings.URL, header.ID, c.settings.ArchiveID)

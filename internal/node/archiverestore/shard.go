@@ -76,6 +76,8 @@ func (c *shardCopy) addEntry(entry *archive.Entry) error {
 	if stored := imported.Stored; stored != nil {
 		switch stored.Object.Pieces = nil; {
 		case imported.IsCovered(&c.Point.Map):
+		case c.Point.Map.IsBucketDeleted(entry.Bucket): // An upload or a part.
+			return nil
 		case entry.IsLost:
 			c.markLost(&imported, errLostBeforeBackup)
 		default:

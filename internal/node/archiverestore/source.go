@@ -26,6 +26,8 @@ type Source struct {
 	Store  store.Store
 	URL    string
 	Header *archive.Header
+	// HeaderErr is set if the header is damaged or absent. Header is then its copy, or has only the CreationID.
+	HeaderErr error
 	// Points lists the restore points when the archive was opened, oldest first.
 	Points []archive.PointID
 	// PinnedUntil is set once a restore has failed, and has pinned its point for a repetition.
@@ -44,11 +46,35 @@ func OpenSource(opened store.Store, url string) (*Source, error) {
 	if errors.Is(err, store.ErrNotFound) && len(points) == 0 {
 		return nil, fmt.Errorf("%s is no archive of 'tenure backup start': %w", url, err)
 	}
+	source := &Source{Store: opened, URL: url, Header: header, Points: points}
+	if archive.IsDamage(err) && len(points) > 0 {
+		source.HeaderErr = err
+		source.Header, err = deriveHeader(opened, points)
+		if err != nil {
+			err = errors.Join(source.HeaderErr, err)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	conflict, err := archive.FindConflict(opened)
-	return &Source{Store: opened, URL: url, Header: header, Points: points, conflict: conflict}, err
+	source.conflict, err = archive.FindConflict(opened)
+	return source, err
+}
+
+// deriveHeader returns the header's copy. Without one, the oldest and the newest restore point must be of one cluster.
+func deriveHeader(opened store.Store, points []archive.PointID) (*archive.Header, error) {
+	if header, err := archive.ReadHeaderCopy(opened); header != nil || err != nil {
+		return header, err
+	}
+	oldest, _, err := archive.ReadPoint(opened, points[0])
+	if err != nil {
+		return nil, err
+	}
+	newest, _, err := archive.ReadPoint(opened, points[len(points)-1])
+	if err != nil {
+		return nil, err
+	}
+	return &archive.Header{ClusterID: "(unknown)", CreationID: oldest.Map.CreationID}, newest.CheckCluster(oldest.Map.CreationID)
 }
 
 // CompareWithMap decides which restore points are disputed, if this is the archive of the cluster with clusterID. current was read after OpenSource.
@@ -107,8 +133,9 @@ func (s *Source) ReadPoint(id archive.PointID) (*archive.Point, error) {
 }
 
 // CheckSecret returns an error unless secret is the cluster.secret of the archived cluster, from which the secrets of its access keys derive.
+// Without a header, it accepts any.
 func (s *Source) CheckSecret(secret string) error {
-	if !hmac.Equal(archive.ComputeSecretCheck([]byte(secret)), s.Header.SecretCheck) {
+	if isKnown := s.HeaderErr == nil || s.Header.SecretCheck != nil; isKnown && !hmac.Equal(archive.ComputeSecretCheck([]byte(secret)), s.Header.SecretCheck) {
 		return fmt.Errorf("cluster.secret is not that of the cluster %q, which wrote %s, so the restored access keys would not work", s.Header.ClusterID, s.URL)
 	}
 	return nil

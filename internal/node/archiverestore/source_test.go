@@ -71,3 +71,24 @@ func TestUnmountedArchiveFailsTheVerification(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, ids[2:], result.damaged)
 }
+
+// Bug 1338.
+func TestDamagedHeaderCostsNoRestorePoint(t *testing.T) {
+	header := &archive.Header{ID: 1, ClusterID: "cluster", SecretCheck: archive.ComputeSecretCheck([]byte("secret"))}
+	for _, hasCopy := range []bool{true, false} {
+		memory := writeArchive(t)
+		if hasCopy {
+			require.NoError(t, archive.ClaimOwnership(memory, 13, header))
+		}
+		require.NoError(t, memory.Put(archive.HeaderName, []byte("damaged")))
+		source, err := OpenSource(memory, "memory")
+		require.NoError(t, err)
+		_, err = source.SelectPoint(time.Time{})
+		require.NoError(t, err)
+		require.NoError(t, source.CheckSecret("secret"))
+		require.Equal(t, hasCopy, source.CheckSecret("other") != nil)
+		result, err := verifyArchive(t, memory)
+		require.ErrorIs(t, err, archive.ErrDamaged)
+		require.Len(t, result.intact, 3)
+	}
+}

@@ -141,3 +141,15 @@ func parseZone(text string) (zone *time.Location, isValid bool) {
 	_, offsetSeconds := parsed.Zone()
 	return time.FixedZone("", offsetSeconds), err == nil
 }
+
+// ParseZoneRule returns the zone of a POSIX rule, such as JST-9. Package time reads one only as the footer of a zone file (RFC 8536).
+func ParseZoneRule(rule string) (zone *time.Location, isValid bool) {
+	// A header of version 2, counts for no transition and one type, and that type, whose name is "?". It applies if the rule is invalid.
+	section := "TZif2" + strings.Repeat("\x00", 15+16) + "\x00\x00\x00\x01\x00\x00\x00\x02" + strings.Repeat("\x00", 6) + "?\x00"
+	zone, err := time.LoadLocationFromTZData(rule, []byte(section+section+"\n"+rule+"\n"))
+	if err != nil {
+		return nil, false
+	}
+	name, _ := time.Now().In(zone).Zone()
+	return zone, name != "?"
+}

@@ -82,7 +82,7 @@ func verifyArchive(t testing.TB, opened store.Store) (result verificationResult,
 	verification := NewVerification(source, func(damage error) { result.reports = append(result.reports, damage) })
 	result.intact, result.damaged, err = verification.CheckPoints(t.Context(), source.Points)
 	result.bodyBytes = verification.BodyBytes.Load()
-	return result, err
+	return result, errors.Join(err, source.HeaderErr)
 }
 
 func TestVerificationReadsEachBodyOnce(t *testing.T) {
