@@ -1,7 +1,14 @@
 package certificate
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
 	"sync/atomic"
 	"time"
 )
@@ -23,11 +30,44 @@ func LoadKeyPair(certificateFile, keyFile string) (*KeyPair, error) {
 
 // Reload reads the files again. After an error the previous certificate stays in use.
 func (p *KeyPair) Reload() error {
-	loaded, err := tls.LoadX509KeyPair(p.certificateFile, p.keyFile)
+	chainPEM, chainErr := os.ReadFile(p.certificateFile)
+	keyPEM, keyErr := os.ReadFile(p.keyFile)
+	if err := cmp.Or(chainErr, keyErr); err != nil {
+		return err
+	}
+	loaded, err := tls.X509KeyPair(chainPEM, keyPEM)
+	if previous := p.current.Load(); err == nil && previous != nil {
+		err = checkReplacement(chainPEM, loaded.Leaf, previous.Leaf, time.Now())
+	}
 	if err == nil {
 		p.current.Store(&loaded)
 	}
 	return err
+}
+
+// checkReplacement finds the defects that package tls ignores, and clients do not. A start has no better certificate, so it omits this check.
+func checkReplacement(chainPEM []byte, leaf, previous *x509.Certificate, now time.Time) error {
+	certificateCount := 0
+	block, rest := pem.Decode(chainPEM)
+	for ; block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "CERTIFICATE" {
+			continue
+		}
+		certificateCount++
+		if _, err := x509.ParseCertificate(block.Bytes); err != nil {
+			return fmt.Errorf("certificate %d of the chain: %w", certificateCount, err)
+		}
+	}
+	isValid := func(checked *x509.Certificate) bool {
+		return !now.Before(checked.NotBefore) && !now.After(checked.NotAfter)
+	}
+	switch {
+	case bytes.HasPrefix(bytes.TrimSpace(rest), []byte("-")) || certificateCount < bytes.Count(chainPEM, []byte("-----BEGIN CERTIFICATE-----")):
+		return errors.New("the chain has an incomplete PEM block")
+	case !isValid(leaf) && isValid(previous):
+		return fmt.Errorf("the certificate is valid only from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+	}
+	return nil
 }
 
 // GetCertificate implements tls.Config.GetCertificate.
