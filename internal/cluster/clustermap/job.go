@@ -82,7 +82,7 @@ func (r *Role) AdmitJob(token Claims) (Job, error) {
 		}
 		needed = append(needed, used...)
 	}
-	var nameItems, items []string
+	var nameItems []string
 	for _, name := range append([]string{SubjectClaim}, r.JobClaims...) {
 		value, _ := token.FindValue(name)
 		if value == "" {
@@ -92,17 +92,40 @@ func (r *Role) AdmitJob(token Claims) (Job, error) {
 		}
 		nameItems = append(nameItems, encodeClaimValue(value))
 	}
-	for _, claim := range needed {
-		if item := claim.Name + "=" + encodeClaimValue(claim.Value); claim.Name != SubjectClaim && !slices.Contains(items, item) {
-			items = append(items, item)
-		}
-	}
-	job := Job(strings.Join(nameItems, " ") + "\n" + strings.Join(items, " "))
+	job := newJob(nameItems, needed)
 	if len(job.GetName()) > MaxJobNameBytes || len(job) > MaxJobBytes {
 		return "", fmt.Errorf("the job's name has %d bytes and the claims that the role uses have %d; the limits are %d and %d", len(job.GetName()), len(job),
 			MaxJobNameBytes, MaxJobBytes)
 	}
+	if extended := newJob(nameItems, append(needed, r.selectAlternativeClaims(token)...)); len(extended) <= MaxJobBytes {
+		return extended, nil
+	}
 	return job, nil
+}
+
+func newJob(nameItems []string, claims Claims) Job {
+	var items []string
+	for _, claim := range claims {
+		if item := claim.Name + "=" + encodeClaimValue(claim.Value); claim.Name != SubjectClaim && !slices.Contains(items, item) {
+			items = append(items, item)
+		}
+	}
+	return Job(strings.Join(nameItems, " ") + "\n" + strings.Join(items, " "))
+}
+
+// selectAlternativeClaims returns what keeps a job trusted after r has lost one of a claim's patterns, or has gained stored keys.
+func (r *Role) selectAlternativeClaims(token Claims) (selected Claims) {
+	for _, condition := range append(slices.Clone(r.Conditions), Claim{Name: ThumbprintClaim, Value: "*"}) {
+		if index := slices.IndexFunc(token, condition.matchesClaim); index >= 0 {
+			selected = append(selected, token[index])
+		}
+	}
+	return selected
+}
+
+// matchesClaim reports whether claim satisfies the condition c.
+func (c Claim) matchesClaim(claim Claim) bool {
+	return strings.TrimSuffix(claim.Name, ElementSuffix) == c.Name && matchPattern(c.Value, claim.Value)
 }
 
 // DeriveKey returns the permissions of job in the form of an access key without a secret, or nil if r does not trust job.
@@ -129,9 +152,8 @@ func (r *Role) selectTrustedClaims(claims Claims) (selected Claims, err error) {
 	}
 	for _, condition := range r.Conditions {
 		index := slices.IndexFunc(claims, func(claim Claim) bool {
-			return strings.TrimSuffix(claim.Name, ElementSuffix) == condition.Name && slices.ContainsFunc(r.Conditions, func(alternative Claim) bool {
-				return alternative.Name == condition.Name && matchPattern(alternative.Value, claim.Value)
-			})
+			return strings.TrimSuffix(claim.Name, ElementSuffix) == condition.Name &&
+				slices.ContainsFunc(r.Conditions, func(alternative Claim) bool { return alternative.matchesClaim(claim) })
 		})
 		if index >= 0 {
 			selected = append(selected, claims[index])

@@ -54,6 +54,21 @@ func TestRoleAdmitsOnlyTheTokensThatSatisfyIt(t *testing.T) {
 	require.Nil(t, role.DeriveKey(job), "nor that of a later condition")
 }
 
+// Bug 1418.
+func TestJobOutlastsAnUpdateThatStillTrustsItsToken(t *testing.T) {
+	role := &Role{Subjects: []string{"job"}, Conditions: newToken("groups=developers", "groups=releasers")}
+	job, err := role.AdmitJob(newToken("sub=job", "groups[]=developers", "groups[]=releasers", ThumbprintClaim+"=signer"))
+	require.NoError(t, err)
+	role.Conditions, role.IssuerKeys = role.Conditions[1:], []IssuerKey{{Thumbprint: "signer"}}
+	require.NotNil(t, role.DeriveKey(job))
+	role.IssuerKeys[0].Thumbprint = "other"
+	require.Nil(t, role.DeriveKey(job))
+
+	role = &Role{Subjects: []string{"job"}, Conditions: newToken("groups=a*", "groups=b*")}
+	_, err = role.AdmitJob(newToken("sub=job", "groups[]=a", "groups[]="+strings.Repeat("b", MaxJobBytes)))
+	require.NoError(t, err, "a claim that the role does not need now counts toward no limit")
+}
+
 func TestScopeNeedsASlashAfterEachClaim(t *testing.T) {
 	require.NoError(t, ValidateScope(Grant{Bucket: "*", Prefix: "$a/{b}/pr-${kubernetes.io.namespace}/${ref}/x"}))
 	for _, prefix := range []string{"${ref}", "${ref}-x/", "${a}${b}/", "${ref/", "${}/", "${a b}/", "${#key}/", "${groups[]}/"} {
