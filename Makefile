@@ -82,7 +82,7 @@ build-race:
 
 install-tools: $(CLIENT_TOOL_MARKERS) $(HELM_TOOLS)/installed $(PREVIOUS_BINARY) ## Install the tests' tools ahead of the targets that need them
 
-test-clients: $(CLIENT_TOOL_MARKERS) ## Run the tools of docs/clients.md (needs micromamba, cc, curl, docker-registry and haproxy)
+test-clients: $(CLIENT_TOOL_MARKERS) ## Run the tools of docs/clients.md (needs micromamba, cc, curl, jq, docker-registry and haproxy)
 	$(CLIENT_TOOLS)/tools/bin/mypy --strict --ignore-missing-imports --cache-dir=/dev/null test/clients/testdata scripts/*.py scripts/deploy/*.py
 	PATH="$(CLIENT_TOOLS)/tools/bin:$(CLIENT_TOOLS)/aws/bin:$(HTTP_CLIENT_TOOLS)/tools/bin:$(HTTP_CLIENT_TOOLS)/gradle/bin:$(BUILD_TOOL_PATH):$(ARCHIVE_TOOLS)/bin:$$PATH:/usr/sbin" \
 		go test $(TEST_PARALLELISM) ./test/clients -count=1 -clients -bazel9-directory $(BUILD_TOOLS)/bazel9/bin

@@ -74,11 +74,12 @@ func TestGitLabRecipe(t *testing.T) {
 	buildScript := func(branch string) string {
 		return "ID_TOKEN=" + f.issuer.CreateToken(oidctest.NewGitLabClaims(branch, "302")) + "\n" + strings.Join(pipeline["build"].Script, "\n")
 	}
+	require.Contains(t, f.runScript(buildScript("main")+"\naws sts get-caller-identity"), "arn:aws:sts::000000000000:assumed-role/protected/")
+	f.requireWriter("main/artifact.tar", "role/protected project_path:example/app:ref_type:branch:ref:main 302")
+	// The next job has the same home directory (bug 1415).
 	output, err := f.buildCommand(buildScript("feature")).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), `does not trust the value "false" of the claim "ref_protected"`)
-	require.Contains(t, f.runScript(buildScript("main")+"\naws sts get-caller-identity"), "arn:aws:sts::000000000000:assumed-role/protected/")
-	f.requireWriter("main/artifact.tar", "role/protected project_path:example/app:ref_type:branch:ref:main 302")
 }
 
 func TestKubernetesTokenWithBoto3AndACredentialProcess(t *testing.T) {
@@ -102,8 +103,10 @@ func TestBazelWithACredentialHelperAndVerifiedContent(t *testing.T) {
 	}
 	f.writeFile("token", []byte(f.issuer.CreateToken(oidctest.NewGitHubClaims("", "8812"))))
 	f.runScript("tenure rule set cache/main/ create-only; mv bazel first; cp -r first second") // That rule is the example of docs/operations.md.
-	build := `token_file=$HOME/token; bazel() { command bazel --batch --output_base="$PWD.output" "$@"; }; trap 'chmod -R u+w "$PWD.output"' EXIT` + "\n" +
+	build := `token_file=$HOME/token; bazel() { command bazel --output_base="$PWD.output" "$@"; }; trap 'chmod -R u+w "$PWD.output"' EXIT` + "\n" +
 		readPageSnippet(t, "jobs.md", "Bazel")
+	// A server would keep the job's credentials for the next job (bug 1416).
+	require.Contains(t, build, "bazel --batch build")
 	require.NotContains(t, f.runScript("cd first; "+build), "remote cache hit")
 	require.Contains(t, f.runScript("cd second; BAZEL_CACHE_URL=$AWS_ENDPOINT_URL/cache/main/bazel\n"+build), "2 remote cache hit")
 	require.Regexp(t, `[1-9]\d* objects.* read the 0 `, f.runScript("tenure rule check cache/main/bazel/cas/"))
