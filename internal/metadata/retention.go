@@ -111,6 +111,9 @@ func (t *transaction) getWriteTime(bucket *clustermap.Bucket, stamp clustermap.C
 	return writtenAt
 }
 
+// unmarkedAgeDivisor is the ratio of a cache's minimum age to the age from which every hit in Bazel's cache is marked.
+const unmarkedAgeDivisor = 4
+
 // checkHit reports whether the encoded version of key is uncovered in current, and then sets *isEvictable (R53). The listener gets a hit that can be refreshed.
 func (r *retentionState) checkHit(current *clustermap.Map, id clustermap.BucketID, key string, version []byte, isEvictable *bool) bool {
 	bucket := current.FindBucket(id)
@@ -126,10 +129,16 @@ func (r *retentionState) checkHit(current *clustermap.Map, id clustermap.BucketI
 	}
 	if retention := &bucket.Retention; !isRefreshable(bucket, key) {
 		*isEvictable = writtenAt < max(retention.EvictableBefore, retention.RefreshBefore)
-	} else if listener := r.hitListener.Load(); listener != nil && writtenAt < retention.MarkBefore {
+	} else if listener := r.hitListener.Load(); listener != nil && needsMark(current, bucket, key, writtenAt) {
 		*isEvictable = (*listener)(current, bucket, key, writtenAt)
 	}
 	return true
+}
+
+// needsMark exempts the newest objects of a cache. In Bazel's cache, the minimum age must also protect them for most of its length (R53).
+func needsMark(current *clustermap.Map, bucket *clustermap.Bucket, key string, writtenAt clustermap.ClusterTime) bool {
+	return writtenAt < bucket.Retention.MarkBefore ||
+		writtenAt.Add(bucket.Limits.GetCacheMinAge()/unmarkedAgeDivisor) < current.ClusterTime && bucket.IsBazelCache(key)
 }
 
 // ReadEntry returns the current version of an object for its Refresh, or ErrEntryChanged if there is none.

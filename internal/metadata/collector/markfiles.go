@@ -166,21 +166,6 @@ func (s *shardFiles) takeMarks(bucket clustermap.BucketID, cutoff, end clusterma
 	return taken, takenBefore, err
 }
 
-// limitMarks discards the files of bucket that hold its least recent hits, until at most maxCount marks remain. It returns their marks' count.
-func (s *shardFiles) limitMarks(bucket clustermap.BucketID, maxCount int64) (discardedCount int64) {
-	slices.SortStableFunc(s.files, func(left, right *markFile) int { return cmp.Compare(right.storedAt, left.storedAt) })
-	s.discardFiles(func(file *markFile) bool {
-		if file.bucket != bucket {
-			return false
-		}
-		if maxCount -= file.markCount; maxCount < 0 {
-			discardedCount += file.markCount
-		}
-		return maxCount < 0
-	})
-	return discardedCount
-}
-
 // discardFiles calls isObsolete for each file in order.
 func (s *shardFiles) discardFiles(isObsolete func(*markFile) bool) {
 	s.files = slices.DeleteFunc(s.files, func(file *markFile) bool {

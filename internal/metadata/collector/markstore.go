@@ -151,8 +151,17 @@ func (m *markStore) spillIfDue(current *clustermap.Map) {
 		}
 	})
 	for _, scope := range scopes {
-		if files := m.shards[scope.shard]; files != nil && isCounted[scope.shard] && files.limitMarks(scope.bucket, minMarkLimit+marksPerObject*objectCounts[scope]) > 0 {
+		files := m.shards[scope.shard]
+		if files == nil || !isCounted[scope.shard] {
+			continue
+		}
+		cutoff, _ := clustermap.GetCutoff(current, scope.bucket, "")
+		droppedCount, err := files.limitMarks(m.Endpoint.Runtime, scope.bucket, cutoff, minMarkLimit+marksPerObject*objectCounts[scope])
+		if m.counters.droppedHitCount.Add(droppedCount); droppedCount > 0 {
 			m.buffer.forgetRepeats()
+		}
+		if err != nil {
+			m.recordFailure(slog.LevelInfo, "compacting the marks of cache hits failed", err)
 		}
 	}
 }

@@ -60,8 +60,13 @@ func TestStoredMarksAreLimitedToTheMostRecentHits(t *testing.T) {
 		_, err := files.storeMarks(sched.NewSystem(), testBucket, markList{{1, fmt.Sprint(storedAt)}}, storedAt)
 		require.NoError(t, err)
 	}
-	require.EqualValues(t, 3, files.limitMarks(testBucket, 2))
-	require.Len(t, listMarkKeys(t, files), 2)
+	// These repeat a mark or are below the cutoff, so they displace no other.
+	_, err := files.storeMarks(sched.NewSystem(), testBucket, markList{{1, "4"}, {0, "3"}, {0, "evicted"}}, 5)
+	require.NoError(t, err)
+	droppedCount, err := files.limitMarks(sched.NewSystem(), testBucket, 1, 3)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, droppedCount)
+	require.Len(t, listMarkKeys(t, files), 1)
 	taken, _, err := files.takeMarks(testBucket, 0, 2)
 	require.NoError(t, err)
 	require.ElementsMatch(t, markList{{1, "3"}, {1, "4"}}, taken)
