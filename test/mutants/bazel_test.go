@@ -11,12 +11,12 @@ func init() {
 			setTest(cachePackage, "TestBlobIsMissingShortlyBeforeItExpires"),
 		newMutant(53, "a lost blob counts as present", "gateway/bazel/presence.go", " || service.MayBeLost(found.Version)", "").
 			setTest(cachePackage, "TestLostBlobIsMissing"),
-		newMutant(53, "an absent tree is skipped", "gateway/bazel/actions.go", "requiresPresence: true", "requiresPresence: false").
+		newMutant(53, "an absent tree is skipped", "gateway/bazel/completeness.go", "requiresPresence: true", "requiresPresence: false").
 			setTest(cachePackage, "TestTreeThatArrivesDuringAReadIsAMiss"),
 		newMutant(53, "an object with a lifetime is evictable only at the hand", "metadata/retention.go",
 			"max(retention.EvictableBefore, retention.RefreshBefore)", "retention.RefreshBefore").
 			setTest(simulationPackage, "TestObjectWithALifetimeIsEvictableLongBeforeItsEviction"),
-		newMutant(53, "a hit needs no blob", "gateway/bazel/actions.go", "len(missing) > 0 ||", "len(missing) < 0 ||").
+		newMutant(53, "a hit needs no blob", "gateway/bazel/completeness.go", "len(missing) > 0", "len(missing) < 0").
 			setTest(cachePackage, "TestHitNeedsBlobsThatOutlastTheNextEviction"),
 	)
 }

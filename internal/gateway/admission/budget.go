@@ -122,6 +122,11 @@ func (b *Budget) NewReservation() Reservation { return Reservation{budget: b} }
 // GetByteCount returns the memory that r holds.
 func (r *Reservation) GetByteCount() int64 { return r.byteCount }
 
+// FitsIdleBudget reports whether r could take byteCount more, and still grow, if no other request held memory.
+func (r *Reservation) FitsIdleBudget(byteCount int64) bool {
+	return r.byteCount+byteCount <= flow.GetLargestShare(r.budget.limitBytes)
+}
+
 // GetSender returns the argument of IdentifySender, or "".
 func (r *Reservation) GetSender() string { return r.account.AccessKey }
 
@@ -146,8 +151,18 @@ func (r *Reservation) selectAccount(byteCount int64) flow.MemoryAccount {
 
 // Grow adds byteCount to r, or returns ErrExhausted. It waits for more than a small body's memory, so that a burst is not refused.
 func (r *Reservation) Grow(byteCount int64) error {
+	if byteCount > SmallBodyBytes {
+		return r.GrowAfterWait(byteCount)
+	} else if !r.ReserveMemory(byteCount, 0) {
+		return ErrExhausted
+	}
+	return nil
+}
+
+// GrowAfterWait is Grow, but waits for any byteCount.
+func (r *Reservation) GrowAfterWait(byteCount int64) error {
 	var timeout time.Duration
-	if byteCount > SmallBodyBytes && r.isIdentified {
+	if r.isIdentified {
 		timeout = r.budget.getAdmissionTimeout(r.selectAccount(byteCount))
 	}
 	if !r.ReserveMemory(byteCount, timeout) {

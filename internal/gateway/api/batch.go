@@ -30,21 +30,24 @@ type batch struct {
 }
 
 // runBatch calls start in a task, and returns once that and each of entryCount entries have ended.
-func (r *Request) runBatch(entryCount int, start func(*batch)) {
+// failure passes that of the batch on to the request's next of its kind, so that an outage costs one timeout.
+func (r *Request) runBatch(entryCount int, failure **error, start func(*batch)) {
 	if entryCount == 0 {
 		return
 	}
 	b := &batch{done: r.service.runtime.NewSignal()}
+	b.failure.Store(*failure)
 	b.pendingCount.Store(int64(entryCount) + 1)
 	r.service.options.GoOnAnyLoop(func() {
 		start(b)
 		b.finishEntry(nil)
 	})
 	b.done.Wait(sched.Forever)
+	*failure = b.failure.Load()
 }
 
 func (b *batch) finishEntry(err error) {
-	if err != nil && (errors.Is(err, object.ErrOverloaded) || errors.Is(err, object.ErrUnavailable)) {
+	if err != nil && (errors.Is(err, object.ErrOverloaded) || errors.Is(err, object.ErrUnavailable) && !errors.Is(err, object.ErrDataLost)) {
 		b.failure.CompareAndSwap(nil, new(err))
 	}
 	if b.pendingCount.Add(-1) == 0 {
@@ -77,7 +80,7 @@ func (l *lookupReceiver) HandleResult(version *object.Object, err error) {
 
 // LookUpObjects is LookUpObject for each of lookups. The flow control can refuse only the first entry of a request.
 func (r *Request) LookUpObjects(lookups []Lookup) {
-	r.runBatch(len(lookups), func(b *batch) {
+	r.runBatch(len(lookups), &r.lookupFailure, func(b *batch) {
 		for index := range lookups {
 			lookup := (*lookupReceiver)(&lookups[index])
 			input, err := r.authorizeLookup(clustermap.PermitDownload, lookup.Name)
@@ -109,7 +112,7 @@ func (p *putReceiver) HandleResult(result object.WriteResult, err error) {
 // PutObjects is PutObject for each of puts, in no order. No Body may wait, and r.Client must not be an object.MemoryHolder.
 func (r *Request) PutObjects(puts []Put) {
 	store := r.service.store
-	r.runBatch(len(puts), func(b *batch) {
+	r.runBatch(len(puts), &r.putFailure, func(b *batch) {
 		for index := range puts {
 			put := (*putReceiver)(&puts[index])
 			err := b.selectError(r.authorizeWrite(&put.Write))
@@ -137,7 +140,7 @@ type Download struct {
 
 // DownloadObjects is DownloadObject for each of downloads, several at a time.
 func (r *Request) DownloadObjects(downloads []Download) {
-	r.runBatch(len(downloads), func(b *batch) {
+	r.runBatch(len(downloads), &r.downloadFailure, func(b *batch) {
 		for index := range downloads {
 			downloads[index].input, downloads[index].Err = r.authorizeLookup(clustermap.PermitDownload, downloads[index].Name)
 		}

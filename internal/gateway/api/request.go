@@ -56,6 +56,8 @@ type Request struct {
 	decision decision
 	// isAdmitted is set once a batch has passed an entry to the flow control.
 	isAdmitted bool
+	// These have the failure of an earlier batch of each kind.
+	lookupFailure, putFailure, downloadFailure *error
 }
 
 // decision says whether a principal has the required permission on name.

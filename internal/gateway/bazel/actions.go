@@ -38,54 +38,35 @@ func (c *Cache) readCompleteResult(name object.Name, version *object.Object) ([]
 	if err := c.downloadVersions(downloads, version.Size); err != nil {
 		return nil, err
 	}
-	var named, missing []*remote.Digest
-	err := downloads[0].Err
+	encoded, err := downloads[0].Data, downloads[0].Err
+	result := new(remote.ActionResult)
 	if err == nil {
-		named, err = c.listNamedBlobs(downloads[0].Data)
+		err = DecodeMessage(&c.request.Memory, encoded, result)
 	}
 	if err == nil {
-		missing, err = c.FindMissingBlobs(named)
+		err = c.requireNamedBlobs(result)
 	}
-	if len(missing) > 0 || errors.Is(err, ErrInvalid) || errors.Is(err, object.ErrDataLost) {
+	if errors.Is(err, ErrInvalid) || errors.Is(err, object.ErrDataLost) {
 		return nil, object.ErrNoSuchKey
+	} else if err != nil || !removeInlineBlobs(result) {
+		return encoded, err
 	}
-	return downloads[0].Data, err
+	return proto.MarshalOptions{}.MarshalAppend(encoded[:0], result)
 }
 
-// listNamedBlobs returns the digests in an encoded ActionResult, and those in its trees. A missing tree gets object.ErrNoSuchKey.
-func (c *Cache) listNamedBlobs(encoded []byte) ([]*remote.Digest, error) {
-	result := new(remote.ActionResult)
-	if err := DecodeMessage(&c.request.Memory, encoded, result); err != nil {
-		return nil, err
-	}
-	files, trees, directories, err := collectDigests(result)
-	if err != nil {
-		return nil, err
-	}
-	addFiles := func(directory *remote.Directory) error {
-		for _, file := range directory.GetFiles() {
-			if file.GetDigest() == nil {
-				return NewInvalidError("the file %.200q has no digest", file.GetName())
-			}
-			files.addDigest(file.GetDigest())
+// removeInlineBlobs removes the contents that result also names by a digest, and reports whether it had any. They could exceed a client's limit.
+func removeInlineBlobs(result *remote.ActionResult) (hasRemoved bool) {
+	removeContents := func(digest *remote.Digest, contents *[]byte) {
+		if digest != nil && len(*contents) > 0 {
+			*contents, hasRemoved = nil, true
 		}
-		return nil
 	}
-	reader := treeReader{Cache: c, requiresPresence: true}
-	err = reader.readMessages(&trees, func(blob *Blob) error {
-		tree := new(remote.Tree)
-		err := DecodeMessage(&c.request.Memory, blob.Data, tree)
-		for _, directory := range append(tree.GetChildren(), tree.GetRoot()) {
-			if err == nil {
-				err = addFiles(directory)
-			}
-		}
-		return err
-	})
-	if err == nil {
-		err = reader.walkDirectories(&directories, addFiles)
+	removeContents(result.GetStdoutDigest(), &result.StdoutRaw)
+	removeContents(result.GetStderrDigest(), &result.StderrRaw)
+	for _, file := range result.GetOutputFiles() {
+		removeContents(file.GetDigest(), &file.Contents)
 	}
-	return slices.Concat(files.digests, trees.digests, directories.digests), err
+	return hasRemoved
 }
 
 // collectDigests returns the digests that result names itself, by the kind of their blobs, or ErrInvalid.
@@ -111,7 +92,7 @@ func collectDigests(result *remote.ActionResult) (files, trees, directories dige
 	return files, trees, directories, err
 }
 
-// WriteActionResult replaces the result of an action. It first stores the blobs that result has inline.
+// WriteActionResult replaces the result of an action. It first moves the blobs that result has inline to their own keys.
 func (c *Cache) WriteActionResult(hash string, result *remote.ActionResult) (encoded []byte, tag object.ETag, err error) {
 	size := proto.Size(result)
 	if size > MaxMessageBytes {
@@ -123,6 +104,7 @@ func (c *Cache) WriteActionResult(hash string, result *remote.ActionResult) (enc
 	if err := c.writeInlineBlobs(result); err != nil {
 		return nil, tag, err
 	}
+	removeInlineBlobs(result)
 	if err := c.request.Memory.Grow(int64(size)); err != nil {
 		return nil, tag, err
 	}

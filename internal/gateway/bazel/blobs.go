@@ -14,6 +14,9 @@ import (
 	"tenure/internal/platform/buffer"
 )
 
+// ReaderBytes is what the store holds for the read of a large blob, apart from its bounded read-ahead.
+const ReaderBytes = 1 << 20
+
 // Blob is one entry of a batch. An entry whose Err is already set is skipped.
 type Blob struct {
 	Digest *remote.Digest
@@ -79,11 +82,11 @@ func (c *Cache) downloadVersions(downloads []api.Download, byteCount int64) erro
 	if len(downloads) == 0 {
 		return nil
 	}
-	// The store's readers hold at most byteCount.
-	if err := c.request.Memory.Grow(int64(buffer.GetCapacity(int(byteCount))) + byteCount); err != nil {
+	readerBytes := min(byteCount, int64(len(downloads))*ReaderBytes)
+	if err := c.request.Memory.Grow(int64(buffer.GetCapacity(int(byteCount))) + readerBytes); err != nil {
 		return err
 	}
-	defer c.request.Memory.ReleaseMemory(byteCount)
+	defer c.request.Memory.ReleaseMemory(readerBytes)
 	storage := buffer.Allocate(int(byteCount))
 	data := storage.Bytes
 	c.buffers = append(c.buffers, storage)

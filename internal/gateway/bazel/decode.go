@@ -23,22 +23,34 @@ func DecodeMessage(memory *admission.Reservation, encoded []byte, message proto.
 	return nil
 }
 
-// countFields counts the messages and strings in encoded, up to its first error. No message of the cache's protocol contains itself.
-func countFields(descriptor protoreflect.MessageDescriptor, encoded []byte) (count int64) {
-	for fields := descriptor.Fields(); len(encoded) > 0; {
+// visitFields calls visit with the number and the value of each field of encoded that has a length, until that fails. It allocates nothing.
+func visitFields(encoded []byte, visit func(number protowire.Number, value []byte) error) error {
+	for len(encoded) > 0 {
 		number, kind, length := protowire.ConsumeField(encoded)
 		if length < 0 {
-			break
+			return NewInvalidError("decode a message: %v", protowire.ParseError(length))
 		}
 		if kind == protowire.BytesType {
-			count++
-			if field := fields.ByNumber(number); field != nil && field.Message() != nil {
-				_, _, tagLength := protowire.ConsumeTag(encoded)
-				value, _ := protowire.ConsumeBytes(encoded[tagLength:])
-				count += countFields(field.Message(), value)
+			_, _, tagLength := protowire.ConsumeTag(encoded)
+			value, _ := protowire.ConsumeBytes(encoded[tagLength:])
+			if err := visit(number, value); err != nil {
+				return err
 			}
 		}
 		encoded = encoded[length:]
 	}
+	return nil
+}
+
+// countFields counts the messages and strings in encoded, up to its first error. No message of the cache's protocol contains itself.
+func countFields(descriptor protoreflect.MessageDescriptor, encoded []byte) (count int64) {
+	fields := descriptor.Fields()
+	_ = visitFields(encoded, func(number protowire.Number, value []byte) error {
+		count++
+		if field := fields.ByNumber(number); field != nil && field.Message() != nil {
+			count += countFields(field.Message(), value)
+		}
+		return nil
+	})
 	return count
 }

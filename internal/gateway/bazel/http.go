@@ -60,13 +60,7 @@ func (c *Cache) requirePresence(found *api.Lookup, hash string) error {
 	} else if decided == blobMissing || found.Version.Size == 0 {
 		return object.ErrNoSuchKey
 	}
-	return c.runOffLoop(func() error {
-		missing, err := c.FindMissingBlobs([]*remote.Digest{{Hash: hash, SizeBytes: found.Version.Size}})
-		if len(missing) > 0 {
-			return object.ErrNoSuchKey
-		}
-		return err
-	})
+	return c.runOffLoop(func() error { return c.requireBlobs([]*remote.Digest{{Hash: hash, SizeBytes: found.Version.Size}}) })
 }
 
 // runOffLoop calls check in a goroutine, and then releases the memory that it has reserved.

@@ -7,6 +7,7 @@ import (
 
 	"tenure/internal/gateway/api"
 	"tenure/internal/object"
+	"tenure/internal/platform/buffer"
 )
 
 // MaxTreeBytes limits the Tree and Directory messages that one request reads. It admits about a million files.
@@ -45,12 +46,16 @@ type treeReader struct {
 func (r *treeReader) readMessages(set *digestSet, visit func(*Blob) error) error {
 	for next := 0; next < len(set.digests); {
 		var blobs []Blob
-		for start := r.byteCount; next < len(set.digests) && len(blobs) < api.MaxBatchCount && r.byteCount-start < MaxMessageBytes; next++ {
+		start := r.byteCount
+		for ; next < len(set.digests) && len(blobs) < api.MaxBatchCount && r.byteCount-start < MaxMessageBytes; next++ {
 			digest := set.digests[next]
 			if r.byteCount += min(max(digest.GetSizeBytes(), 0), MaxTreeBytes+1); r.byteCount > MaxTreeBytes {
 				return NewInvalidError("the directories of the tree exceed %d bytes", MaxTreeBytes)
 			}
 			blobs = append(blobs, Blob{Digest: digest})
+		}
+		if !r.request.Memory.FitsIdleBudget(int64(buffer.GetCapacity(int(r.byteCount-start))) + ReaderBytes) {
+			return NewInvalidError("the directories of the tree, with %d bytes, exceed the gateway's memory", r.byteCount)
 		}
 		if err := r.readBlobs(blobs, r.requiresPresence); err != nil {
 			return err
@@ -70,21 +75,7 @@ func (r *treeReader) readMessages(set *digestSet, visit func(*Blob) error) error
 	return nil
 }
 
-// walkDirectories adds the descendants of the Directory messages in set to it, breadth first, and calls visit with each that exists.
-func (r *treeReader) walkDirectories(set *digestSet, visit func(*remote.Directory) error) error {
-	return r.readMessages(set, func(blob *Blob) error {
-		directory := new(remote.Directory)
-		if err := DecodeMessage(&r.request.Memory, blob.Data, directory); err != nil {
-			return err
-		}
-		for _, child := range directory.GetDirectories() {
-			set.addDigest(child.GetDigest())
-		}
-		return visit(directory)
-	})
-}
-
-// WalkDirectories calls visit with root and each of its descendants that exist, in a fixed order. An absent root gets object.ErrNoSuchKey.
+// WalkDirectories calls visit with root and each of its descendants that exist, breadth first. An absent root gets object.ErrNoSuchKey.
 func (c *Cache) WalkDirectories(root *remote.Digest, visit func(*remote.Directory) error) error {
 	if err := ValidateDigest(root); err != nil {
 		return err
@@ -92,7 +83,14 @@ func (c *Cache) WalkDirectories(root *remote.Digest, visit func(*remote.Director
 	var set digestSet
 	set.addDigest(root)
 	hasRoot := false
-	err := (&treeReader{Cache: c}).walkDirectories(&set, func(directory *remote.Directory) error {
+	err := (&treeReader{Cache: c}).readMessages(&set, func(blob *Blob) error {
+		directory := new(remote.Directory)
+		if err := DecodeMessage(&c.request.Memory, blob.Data, directory); err != nil {
+			return err
+		}
+		for _, child := range directory.GetDirectories() {
+			set.addDigest(child.GetDigest())
+		}
 		hasRoot = true
 		return visit(directory)
 	})

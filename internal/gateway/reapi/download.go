@@ -12,12 +12,8 @@ import (
 	"tenure/internal/platform/buffer"
 )
 
-const (
-	// chunkBytes is the content of one response, and of one zstd frame. With its framing it fits a buffer of 512 KiB.
-	chunkBytes = 508 << 10
-	// readerBytes is what the store holds for the read of a large blob, apart from its bounded read-ahead.
-	readerBytes = 1 << 20
-)
+// chunkBytes is the content of one response, and of one zstd frame. With its framing it fits a buffer of 512 KiB.
+const chunkBytes = 508 << 10
 
 func (c *call) readStream() error {
 	request := new(bytestream.ReadRequest)
@@ -54,7 +50,7 @@ func (c *call) sendSmallBlob(name resourceName, offset, length int64) error {
 
 func (c *call) sendLargeBlob(name resourceName, offset, length int64) error {
 	// The chunk and its compressed copy.
-	if err := c.api.Memory.Grow(readerBytes + 2*chunkBytes); err != nil {
+	if err := c.api.Memory.Grow(bazel.ReaderBytes + 2*chunkBytes); err != nil {
 		return err
 	}
 	content, tag, err := c.cache.OpenBlob(name.digest, offset, length)

@@ -39,6 +39,8 @@ type memoryStore struct {
 	now      clustermap.ClusterTime
 	// lostSize is the size of the objects that are lost.
 	lostSize int64
+	// failPut, if set, runs under mutex in place of each write.
+	failPut func() error
 	// editLookup, if set, runs under mutex with the result of each lookup.
 	editLookup func(input object.LookupInput, version *object.Object) error
 }
@@ -73,7 +75,13 @@ func (m *memoryStore) MayBeLost(version *object.Object) (isLost bool) {
 func (m *memoryStore) PutObject(input *object.PutInput) (object.WriteResult, error) {
 	data, err := io.ReadAll(input.Body)
 	if err == nil {
-		m.runLocked(func() { m.contents[input.Key] = data })
+		m.runLocked(func() {
+			if m.failPut != nil {
+				err = m.failPut()
+			} else {
+				m.contents[input.Key] = data
+			}
+		})
 	}
 	return object.WriteResult{}, err
 }

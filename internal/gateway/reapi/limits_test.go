@@ -3,6 +3,7 @@ package reapi
 import (
 	"bytes"
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"tenure/internal/gateway/bazel"
 	"tenure/internal/gateway/reapi/reapitest"
 	"tenure/internal/gateway/traffic"
+	"tenure/internal/platform/knownissue"
 )
 
 const zstdKind = "compressed-blobs/zstd"
@@ -84,6 +86,28 @@ func (f *fixture) startUpload(ctx context.Context, data []byte) bytestream.ByteS
 	require.NoError(f.t, err)
 	require.NoError(f.t, stream.Send(&bytestream.WriteRequest{ResourceName: f.FormatWriteName("blobs", reapitest.ComputeDigest(data)), Data: data[:len(data)/2]}))
 	return stream
+}
+
+// Eight uploads of 1 MB are in progress at once, under a budget of 64 MiB.
+func TestBurstOfLargeCompressedUploadsIsStored(t *testing.T) {
+	const uploadCount, firstBytes = 8, 1000
+	f := startFixture(t, func(options *api.Options, _ *Options) { options.MaxBufferedBytes = 64 << 20 })
+	data := reapitest.GenerateBlob(1_000_000)
+	compressed, name := reapitest.Compress(data), f.FormatWriteName(zstdKind, reapitest.ComputeDigest(data))
+	var streams []bytestream.ByteStream_WriteClient
+	for range uploadCount {
+		stream, err := f.Write(f.Context)
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&bytestream.WriteRequest{ResourceName: name, Data: compressed[:firstBytes]}))
+		streams = append(streams, stream)
+	}
+	time.Sleep(2 * time.Second) // A request waits for its memory for 1.5 s.
+	var failures []error
+	for _, stream := range streams {
+		_ = stream.Send(&bytestream.WriteRequest{WriteOffset: firstBytes, Data: compressed[firstBytes:], FinishWrite: true})
+		failures = append(failures, getError(stream.CloseAndRecv()))
+	}
+	knownissue.Report(t, 1475, errors.Join(failures...))
 }
 
 // Bazel's timeout covers a whole upload, so it abandons large ones.

@@ -50,12 +50,18 @@ func (r *uploadReader) receiveData() error {
 	return nil
 }
 
+func (r *uploadReader) checkLength() error {
+	if r.receivedBytes > r.limitBytes {
+		return bazel.NewInvalidError("the upload exceeds the %d bytes that its digest allows", r.limitBytes)
+	}
+	return nil
+}
+
 // fillData returns nil once r.data is not empty.
 func (r *uploadReader) fillData() error {
 	for r.err == nil {
-		switch {
-		case r.receivedBytes > r.limitBytes:
-			r.err = bazel.NewInvalidError("the upload exceeds the %d bytes that its digest allows", r.limitBytes)
+		switch r.err = r.checkLength(); {
+		case r.err != nil:
 		case len(r.data) > 0:
 			return nil
 		case r.isFinished:
@@ -77,21 +83,27 @@ func (r *uploadReader) Read(destination []byte) (int, error) {
 }
 
 // readAll returns the rest of the upload, which is valid until the call ends. It copies nothing if that is one request.
-func (r *uploadReader) readAll(expectedBytes int64) (data []byte, err error) {
-	if !r.isFinished {
-		if err := r.call.api.Memory.Grow(r.limitBytes); err != nil {
-			return nil, err
-		}
-		data = make([]byte, 0, expectedBytes)
+// It also reserves extraBytes, in the same step, so that no upload waits for memory while it holds its data.
+func (r *uploadReader) readAll(expectedBytes, extraBytes int64) (data []byte, err error) {
+	memory := &r.call.api.Memory
+	if r.isFinished {
+		return r.data, cmp.Or(r.checkLength(), memory.Grow(extraBytes))
 	}
+	capacity := min(expectedBytes+expectedBytes/128+512, r.limitBytes) // zstd adds less to data that it cannot compress.
+	if err := memory.GrowAfterWait(capacity + extraBytes); err != nil {
+		return nil, err
+	}
+	data = make([]byte, 0, capacity)
 	for err = r.fillData(); err == nil; err = r.fillData() {
-		if data == nil {
-			data = r.data
-		} else {
-			data = append(data, r.data...)
+		if len(data)+len(r.data) > cap(data) {
+			if err := memory.Grow(r.limitBytes); err != nil {
+				return nil, err
+			}
+			data = append(make([]byte, 0, r.limitBytes), data...)
 		}
-		r.data = nil
+		data, r.data = append(data, r.data...), nil
 	}
+	r.call.releaseReceived()
 	if errors.Is(err, io.EOF) {
 		return data, nil
 	}
@@ -132,11 +144,13 @@ func (c *call) writeStream() error {
 // storeSmallBlob receives the whole blob first, since it then joins a batch on an event loop.
 func (c *call) storeSmallBlob(name resourceName, source *uploadReader) (object.ETag, error) {
 	size := name.digest.GetSizeBytes()
-	data, err := source.readAll(size)
+	var decompressedBytes int64
+	if name.isCompressed {
+		decompressedBytes = size
+	}
+	data, err := source.readAll(size, decompressedBytes)
 	if err == nil && name.isCompressed {
-		if err = c.api.Memory.Grow(size); err == nil {
-			data, err = decompressBuffer(data, size)
-		}
+		data, err = decompressBuffer(data, size)
 	}
 	blobs := []bazel.Blob{{Digest: name.digest, Data: data}}
 	if err == nil {

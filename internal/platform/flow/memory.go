@@ -22,6 +22,11 @@ type MemoryShares struct {
 	accounts map[MemoryAccount]*accountState
 }
 
+// GetLargestShare returns the part of a budget of limitBytes up to which an account can grow.
+func GetLargestShare(limitBytes int64) int64 {
+	return limitBytes / (headroomDivisor + 1) * headroomDivisor
+}
+
 // MemoryAccount has one share. An access key has one for each Kind of request that must not starve its others.
 type MemoryAccount struct {
 	AccessKey string
