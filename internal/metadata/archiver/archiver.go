@@ -101,6 +101,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Arc
 	shared := &environment{Dependencies: dependencies, ctx: ctx, options: options, deletionLock: sched.NewSemaphore(dependencies.Endpoint.Runtime, 1)}
 	probeArchive.Handle(dependencies.Endpoint, shared.handleProbe)
 	waitForDeletions.Handle(dependencies.Endpoint, shared.handleDeletionWait)
+	serveShardClaims(dependencies.Endpoint)
 	startCoordinator(shared)
 	return &Archiver{startParticipant(shared)}
 }

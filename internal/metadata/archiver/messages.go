@@ -27,6 +27,9 @@ var (
 // waitForDeletions is the call of WaitForDeletions. Since version 13.
 var waitForDeletions = rpc.NewMethod[rpc.Empty, rpc.Empty]("archiver.wait_for_deletions", rpc.LaneInteractive)
 
+// claimShard is the call of ClaimShard. Since version 13.
+var claimShard = rpc.NewMethod[claimRequest, claimReply]("archiver.claim_shard", rpc.LaneInteractive)
+
 var errUnknownCut = rpc.NewError("archiver.unknown_cut", "the server has restarted, or has given up the cut")
 
 // prepareRequest makes an owner read the head that the round continues, and give up any earlier cut.
@@ -109,4 +112,15 @@ type probeReply struct {
 	ArchiveID uint64
 	// Policy is that of the newest restore point in an archive that the map does not name. It is empty if that point records none, and nil without a point.
 	Policy *archive.Policy `msg:",omitempty" since:"13"`
+}
+
+type claimRequest struct {
+	Shard clustermap.ShardID
+	// Claimant is random for each command.
+	Claimant uint64
+	Duration time.Duration
+}
+
+type claimReply struct {
+	IsGranted bool
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -113,6 +114,27 @@ func checkBodySize(entry *archive.Entry, size int64) error {
 // isTemporary reports whether a cluster may accept a request that has failed with err.
 func isTemporary(err error) bool {
 	return errors.Is(err, object.ErrUnavailable) || errors.Is(err, object.ErrOverloaded) || errors.Is(err, rpc.ErrOverloaded)
+}
+
+func isAnyError(error) bool { return true }
+
+// startPeriodically calls task after each interval. stop returns once no call is in progress.
+func startPeriodically(interval time.Duration, task func()) (stop func()) {
+	var calls sync.WaitGroup
+	done := make(chan struct{})
+	calls.Go(func() {
+		for ticks := time.Tick(interval); ; task() {
+			select {
+			case <-ticks:
+			case <-done:
+				return
+			}
+		}
+	})
+	return func() {
+		close(done)
+		calls.Wait()
+	}
 }
 
 // retryWhile repeats attempt while isRetryable accepts its error, for up to retryTimeout after the first failure.

@@ -16,6 +16,7 @@ import (
 	"tenure/internal/cluster/identity"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/metadata/archiver"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/object"
@@ -30,7 +31,11 @@ const (
 	// After volumeTimeout, a restore begins without the storage servers that are missing.
 	volumeTimeout      = 20 * time.Second
 	volumePollInterval = 50 * time.Millisecond
-	restorePointFormat = "%016x/%d"
+	// claimDuration is the time for which a command that was killed keeps its shards from the others.
+	claimDuration        = 15 * time.Second
+	claimRenewalInterval = 2 * time.Second
+	claimPollInterval    = 250 * time.Millisecond
+	restorePointFormat   = "%016x/%d"
 )
 
 // ErrDamagedBody marks the damage that ClusterRestore.AcceptsDamage accepts.
@@ -54,11 +59,13 @@ type ClusterRestore struct {
 	client *admin.Client
 	source *Source
 	pin    *pointPin
+	// claimant identifies this command in its claims of shards.
+	claimant uint64
 }
 
 // NewClusterRestore returns a restore from source into the cluster of client, whose nodes run.
 func NewClusterRestore(client *admin.Client, source *Source) *ClusterRestore {
-	return &ClusterRestore{client: client, source: source}
+	return &ClusterRestore{client: client, source: source, claimant: rand.Uint64()}
 }
 
 // CheckSettings returns an error unless a cluster with settings can be restored from point.
@@ -186,9 +193,19 @@ func (r *ClusterRestore) Run(ctx context.Context) error {
 
 func (r *ClusterRestore) restoreShards(ctx context.Context) error {
 	r.waitForVolumes(ctx)
+	// A shard that another command has claimed returns here if that command ends.
+	for ; ; time.Sleep(claimPollInterval) {
+		if err := r.restoreUnclaimedShards(ctx); err != nil || r.CountRemainingShards() == 0 {
+			return err
+		}
+		r.client.Watcher.RequestRefresh()
+	}
+}
+
+func (r *ClusterRestore) restoreUnclaimedShards(ctx context.Context) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(clusterShardConcurrency)
-	for _, index := range rand.Perm(len(r.Point.Shards)) { // Concurrent commands then rarely choose the same shard.
+	for _, index := range rand.Perm(len(r.Point.Shards)) { // Concurrent commands then rarely ask for the same shard.
 		group.Go(func() error {
 			if err := r.restoreShard(groupCtx, clustermap.ShardID(index)); err != nil {
 				return fmt.Errorf("restore shard %d: %w", index, r.source.explainError(r.Point.GetID(), err))
@@ -232,10 +249,53 @@ func (r *ClusterRestore) isRestored(id clustermap.ShardID) bool {
 	return r.client.Watcher.GetMap().Shards[id].Source.Kind != clustermap.SourceArchive
 }
 
+// callController makes one attempt of call, and then lets the next one see a newer map.
+func (r *ClusterRestore) callController(call func(controller rpc.Peer) error) error {
+	latest := r.client.Watcher.GetMap()
+	defer r.client.Watcher.RequestRefresh()
+	controller := latest.FindMember(latest.Controller)
+	if controller == nil {
+		return fmt.Errorf("%w: no controller is elected; start the metadata servers", object.ErrUnavailable)
+	}
+	if err := call(controller.GetPeer()); err != nil {
+		return fmt.Errorf("call the controller %s: %w", controller.Name, err)
+	}
+	return nil
+}
+
+func (r *ClusterRestore) claimShard(id clustermap.ShardID, duration time.Duration) (isGranted bool, err error) {
+	err = r.callController(func(controller rpc.Peer) (err error) {
+		isGranted, err = archiver.ClaimShard(r.client.Endpoint, controller, id, r.claimant, duration)
+		return err
+	})
+	return isGranted, err
+}
+
+// restoreShard does nothing if the shard is restored, or another command has claimed it.
 func (r *ClusterRestore) restoreShard(ctx context.Context, id clustermap.ShardID) error {
+	isGranted := false
+	err := retryWhile(ctx, isAnyError, func() (err error) {
+		if !r.isRestored(id) {
+			isGranted, err = r.claimShard(id, claimDuration)
+		}
+		return err
+	})
+	if !isGranted {
+		return err
+	}
+	stopRenewals := startPeriodically(claimRenewalInterval, func() { _, _ = r.claimShard(id, claimDuration) })
+	err = r.restoreClaimedShard(ctx, id)
+	// After a success the claim stays, since another command's map may still show the shard as unrestored.
+	if stopRenewals(); err != nil {
+		_, _ = r.claimShard(id, 0)
+	}
+	return err
+}
+
+func (r *ClusterRestore) restoreClaimedShard(ctx context.Context, id clustermap.ShardID) error {
 	current := r.client.Watcher.GetMap()
-	if current.Shards[id].Source.Kind != clustermap.SourceArchive || ctx.Err() != nil {
-		return ctx.Err()
+	if current.Shards[id].Source.Kind != clustermap.SourceArchive {
+		return nil
 	}
 	manifest, err := r.copyShard(ctx, current, id)
 	if r.isRestored(id) {
@@ -244,20 +304,16 @@ func (r *ClusterRestore) restoreShard(ctx context.Context, id clustermap.ShardID
 		return err
 	}
 	restored := &controllerrpc.RestoredShard{Creation: current.CreationID, Shard: id, Manifest: manifest}
-	return retryWhile(ctx, func(error) bool { return true }, func() error {
-		latest := r.client.Watcher.GetMap()
-		defer r.client.Watcher.RequestRefresh()
-		controller := latest.FindMember(latest.Controller)
-		if controller == nil {
-			return fmt.Errorf("%w: no controller is elected; start the metadata servers", object.ErrUnavailable)
-		}
-		reply, err := controllerrpc.RestoreShard.Call(r.client.Endpoint, controller.GetPeer(), controllerTimeout, restored)
-		if err != nil {
-			return fmt.Errorf("report it to the controller %s: %w", controller.Name, err)
-		}
-		if r.client.Watcher.WaitForVersion(reply.MapVersion, controllerTimeout); !r.isRestored(id) {
-			return fmt.Errorf("%w: read map version %d", object.ErrUnavailable, reply.MapVersion)
-		}
-		return nil
+	return retryWhile(ctx, isAnyError, func() error {
+		return r.callController(func(controller rpc.Peer) error {
+			reply, err := controllerrpc.RestoreShard.Call(r.client.Endpoint, controller, controllerTimeout, restored)
+			if err != nil {
+				return err
+			}
+			if r.client.Watcher.WaitForVersion(reply.MapVersion, controllerTimeout); !r.isRestored(id) {
+				return fmt.Errorf("%w: read map version %d", object.ErrUnavailable, reply.MapVersion)
+			}
+			return nil
+		})
 	})
 }

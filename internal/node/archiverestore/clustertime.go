@@ -32,7 +32,7 @@ func WaitForNextClusterTime(ctx context.Context, client *admin.Client) (clusterm
 			next = latest
 		}
 	}
-	return next.ClusterTime, retryWhile(ctx, func(error) bool { return true }, func() error { return announceNewestMap(client) })
+	return next.ClusterTime, retryWhile(ctx, isAnyError, func() error { return announceNewestMap(client) })
 }
 
 // announceNewestMap succeeds once every member of the newest map has that. A later member gets its shards from a later map.

@@ -1,9 +1,7 @@
 package archiverestore
 
 import (
-	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -53,20 +51,9 @@ func (p *pointPin) extendLifetime(lifetime time.Duration) time.Time {
 
 // runRead renews the pin while read runs. It then deletes the pins of all attempts, or after an error sets Source.PinnedUntil.
 func (p *pointPin) runRead(read func() error) error {
-	var renewals sync.WaitGroup
-	ctx, cancel := context.WithCancel(context.Background())
-	renewals.Go(func() {
-		for ticks := time.Tick(pinRenewalInterval); ; p.extendLifetime(pinLifetime) {
-			select {
-			case <-ticks:
-			case <-ctx.Done():
-				return
-			}
-		}
-	})
+	stopRenewals := startPeriodically(pinRenewalInterval, func() { p.extendLifetime(pinLifetime) })
 	err := read()
-	cancel()
-	renewals.Wait()
+	stopRenewals()
 	if err == nil || errors.Is(err, ErrPointExpired) {
 		_ = archive.DeletePins(p.source.Store, p.id.Round, p.nonce) // Otherwise they expire.
 	} else {

@@ -229,5 +229,5 @@ type retryingBackend struct {
 }
 
 func (b retryingBackend) Put(partition backend.Partition, key string, value []byte) error {
-	return retryWhile(b.ctx, func(error) bool { return true }, func() error { return b.Backend.Put(partition, key, value) })
+	return retryWhile(b.ctx, isAnyError, func() error { return b.Backend.Put(partition, key, value) })
 }
