@@ -3,7 +3,7 @@ package mutants
 func init() {
 	registerMutants(
 		newMutant(39, "a slow server costs a body its third copy", "storage/extent/placement.go",
-			" && (allowsFallback || candidate.bestRank != rankFallback)", " && (allowsFallback || true)").
+			"candidate.bestRank <= requiredRank", "(candidate.bestRank <= requiredRank || true)").
 			setTest("internal/storage/extent", "TestBodyGetsThreeCopiesWhileThreeServersWork"),
 		newMutant(39, "an owner accepts a pointer with too few copies", "metadata/write.go", " || volume.GetAcceptedCopyCount() < copyCount", "").
 			setTest("internal/simulation", "TestWriteInProgressGetsTheThirdCopy"),

@@ -24,7 +24,7 @@ const (
 	minReadHedgeDelay   = 10 * time.Millisecond
 	// minStallDuration is the minimum for failover from a server that answers probes, whose disk may have stalled.
 	minStallDuration = 400 * time.Millisecond
-	// outOfServiceDelay is how long a server that answers probes must complete no append before a body gets a copy less.
+	// outOfServiceDelay is how long a server that returns no error must be silent, or complete no append, before a body gets a copy or a zone less.
 	outOfServiceDelay = 2 * time.Second
 	// A server lags if it takes overdueFactor times as long as the fastest replica, and minLag longer, for maxLagCount batches in sequence.
 	minLag      = 10 * time.Millisecond
@@ -91,7 +91,10 @@ func (p *peer) hasFailed(now time.Duration) bool {
 
 // isOutOfService reports whether the server stores no append, and is not merely slow or overloaded. It requires appender.mutex.
 func (p *peer) isOutOfService(now time.Duration) bool {
-	return p.hasFailed(now) || now < p.fullUntil || p.overdueCount.Load() > 0 && now-max(p.overdueAt, p.acknowledgedAt) >= outOfServiceDelay
+	state := p.health.GetState()
+	return state == rpc.PeerRefused || int64(now) < p.failingUntil.Load() || now < p.fullUntil ||
+		state == rpc.PeerSilent && p.health.GetFailureDuration() >= outOfServiceDelay ||
+		p.overdueCount.Load() > 0 && now-max(p.overdueAt, p.acknowledgedAt) >= outOfServiceDelay
 }
 
 // hasQueue reports whether the server's last batch was recent, and took at least minLag. It requires appender.mutex.

@@ -115,13 +115,13 @@ func (p *placer) selectTarget(class clustermap.VolumeClass, worst rank, now time
 	}
 	var best *target
 	class = p.findUsedClass(class)
-	bestRank, allowsFallback := worst+1, p.allowsFallback(class, now)
+	bestRank, requiredRank := worst+1, p.findBestRankInService(class, now)
 	for classOffset := range lifetimeClassCount {
 		targets := p.getTargets(class, classOffset)
 		firstIndex := int(p.runtime.Random() >> 33)
 		for index := range targets {
 			candidate := targets[(firstIndex+index)%len(targets)]
-			if candidate.acceptsAppends(now) && candidate.getRank(now) < bestRank && (allowsFallback || candidate.bestRank != rankFallback) {
+			if candidate.acceptsAppends(now) && candidate.getRank(now) < bestRank && candidate.bestRank <= requiredRank {
 				best, bestRank = candidate, candidate.getRank(now)
 			}
 		}
@@ -215,7 +215,7 @@ func (p *placer) startPiece(u *upload, selected *target) record.Address {
 	return reserved.takeAddress(u)
 }
 
-// listUsableTargets returns the open volumes that have all replicas and no failing server: the healthiest first, and of those the ones of class.
+// listUsableTargets returns the open volumes that have all replicas and zones, and no failing server: the healthiest first, and of those the ones of class.
 // The order is otherwise random.
 func (p *placer) listUsableTargets(class clustermap.VolumeClass, now time.Duration) (usable []*target) {
 	class = p.findUsedClass(class)
@@ -225,7 +225,7 @@ func (p *placer) listUsableTargets(class clustermap.VolumeClass, now time.Durati
 			usable = append(append(usable, targets[firstIndex:]...), targets[:firstIndex]...)
 		}
 	}
-	usable = slices.DeleteFunc(usable, func(candidate *target) bool { return !candidate.isUsable(now) || candidate.bestRank == rankFallback })
+	usable = slices.DeleteFunc(usable, func(candidate *target) bool { return !candidate.isUsable(now) || candidate.bestRank != rankHealthy })
 	slices.SortStableFunc(usable, func(left, right *target) int { return cmp.Compare(left.getRank(now), right.getRank(now)) })
 	return usable
 }

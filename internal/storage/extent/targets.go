@@ -95,15 +95,16 @@ func (p *placer) findUsedClass(class clustermap.VolumeClass) clustermap.VolumeCl
 	return class.WithCopyCount(clustermap.MinReplicaCount + clustermap.MaxReplicaCount - class.GetCopyCount())
 }
 
-// allowsFallback reports whether every target with the copy count of class lacks a replica, or has a server that is out of service.
-// One that is only slow, overloaded or about to be replaced is waited for.
-func (p *placer) allowsFallback(class clustermap.VolumeClass, now time.Duration) bool {
+// findBestRankInService returns the lowest bestRank of the targets with the copy count of class that have no server out of service, or rankFallback.
+// No body gets fewer replicas or zones than that. So a target that is only slow, overloaded or about to be replaced is waited for.
+func (p *placer) findBestRankInService(class clustermap.VolumeClass, now time.Duration) rank {
+	best := rankFallback
 	for classOffset := range lifetimeClassCount {
 		for _, open := range p.getTargets(class, classOffset) {
-			if open.bestRank != rankFallback && !slices.ContainsFunc(open.servers, func(server *peer) bool { return server.isOutOfService(now) }) {
-				return false
+			if open.bestRank < best && !slices.ContainsFunc(open.servers, func(server *peer) bool { return server.isOutOfService(now) }) {
+				best = open.bestRank
 			}
 		}
 	}
-	return true
+	return best
 }

@@ -1,0 +1,60 @@
+package extent_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/storage/extent/extenttest"
+)
+
+// requireStandbyOnlyAfterTwoSeconds pauses paused, which preferred has and standby lacks, beside concurrent writes.
+func requireStandbyOnlyAfterTwoSeconds(
+	t *testing.T, c *extenttest.Cluster, paused *extenttest.Server, writeBody func() clustermap.VolumeID, preferred, standby clustermap.VolumeID,
+) {
+	for _, pause := range []time.Duration{100 * time.Millisecond, 1300 * time.Millisecond, 1900 * time.Millisecond} {
+		require.Equal(t, preferred, writeBody())
+		var volumes []clustermap.VolumeID
+		paused.Process.Pause()
+		for range 10 {
+			c.Gateway.Go(func() {
+				volume := writeBody()
+				volumes = append(volumes, volume)
+			})
+			c.Sleep(pause / 10)
+		}
+		paused.Process.Resume()
+		c.Sleep(3 * time.Second)
+		require.Len(t, volumes, 10)
+		require.NotContains(t, volumes, standby, "pause=%v", pause)
+	}
+	paused.Process.Pause()
+	for range 10 {
+		startedAt := c.Now()
+		require.Equal(t, standby, writeBody())
+		require.Less(t, c.Now()-startedAt, 3*time.Second)
+		c.Sleep(500 * time.Millisecond)
+	}
+}
+
+func TestShortPauseCostsNoCopy(t *testing.T) {
+	runWithFallback(t, func(c *extenttest.Cluster, writeCopies func(int) clustermap.VolumeID, _, three, fallback clustermap.VolumeID) {
+		requireStandbyOnlyAfterTwoSeconds(t, c, c.Servers[2], func() clustermap.VolumeID { return writeCopies(3) }, three, fallback)
+	})
+}
+
+func TestShortPauseCostsNoZone(t *testing.T) {
+	extenttest.Run(t, 1, 3, func(c *extenttest.Cluster) {
+		c.PublishMap(func(next *clustermap.Map) {
+			next.StorageServers = slices.Clone(next.StorageServers)
+			for index, zone := range []string{"a", "a", "b"} {
+				next.StorageServers[index].Zone = zone
+			}
+		})
+		spread, standby := c.AddVolume(0, 2), c.AddVolume(0, 1)
+		requireStandbyOnlyAfterTwoSeconds(t, c, c.Servers[2], func() clustermap.VolumeID { return c.Write(100).Pieces[0].Volume }, spread, standby)
+	})
+}
