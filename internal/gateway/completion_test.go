@@ -20,17 +20,22 @@ func TestSelfCopyWithAChecksumKeepsTheETagAndParts(t *testing.T) {
 }
 
 func TestCompletionIsRepeatableOnlyWhileItsAnswerIsTrue(t *testing.T) {
+	removeID := func(_ *fixture, input *object.CompleteInput) { input.IdempotencyKey = "" }
 	for name, test := range map[string]struct {
 		uploadConditions, conditions object.Conditions
 		// edit runs after the first completion.
 		edit     func(*fixture, *object.CompleteInput)
 		expected error
 	}{
-		"no ID":                        {conditions: ifAbsent, edit: func(_ *fixture, input *object.CompleteInput) { input.IdempotencyKey = "" }},
-		"another ID":                   {},
-		"another ID, with a condition": {conditions: ifAbsent, expected: object.ErrNoSuchUpload},
+		"no ID":                                   {edit: removeID},
+		"no ID, with a condition (bug 1320)":      {conditions: ifAbsent, edit: removeID, expected: object.ErrNoSuchUpload},
+		"no ID, with the upload's condition":      {uploadConditions: ifAbsent, edit: removeID, expected: object.ErrNoSuchUpload},
+		"another ID":                              {},
+		"another ID, with a condition":            {conditions: ifAbsent, expected: object.ErrNoSuchUpload},
 		"another ID, with the upload's condition": {uploadConditions: ifAbsent, expected: object.ErrNoSuchUpload},
-		"another size": {edit: func(_ *fixture, input *object.CompleteInput) { input.ExpectedSize = 99 }, expected: object.ErrNoSuchUpload},
+		"another size": {edit: func(_ *fixture, input *object.CompleteInput) {
+			input.ExpectedSize = 99
+		}, expected: object.ErrNoSuchUpload},
 		"another checksum": {edit: func(_ *fixture, input *object.CompleteInput) {
 			input.ExpectedChecksum = object.Checksum{Algorithm: "CRC32", Value: make([]byte, 4)}
 		}, expected: object.ErrNoSuchUpload},

@@ -34,7 +34,7 @@ func TestCompletionIsConditionalAndRepeatable(t *testing.T) {
 
 		_, err = f.CompleteUpload(winner)
 		require.ErrorIs(t, err, object.ErrPartTooSmall)
-		winner.Parts = winner.Parts[:2]
+		winner.Parts, winner.IdempotencyKey = winner.Parts[:2], "winner"
 		result, err := f.CompleteUpload(winner)
 		require.NoError(t, err)
 		require.EqualValues(t, 2, result.ETag.Suffix)

@@ -156,8 +156,8 @@ func (w *clientWrite) decideRepeatedCompletion() (metadatarpc.Outcome, error) {
 	}
 	isCurrent := found && w.current != nil && w.current.Creator.Fingerprint == cmp.Or(recorded.KeptFingerprint, recorded.Fingerprint)
 	isSameRequest := recorded.Fingerprint == w.Object.Creator.Fingerprint || w.matchesFormat3Fingerprint(recorded.Fingerprint)
-	// A request with an ID of its own is no retry, and a condition has only one winner (P2).
-	isSecondWinner := w.Details.HasClientID && (w.Conditions != object.Conditions{} || recorded.UploadConditions != object.Conditions{})
+	// Only its request ID could prove a request to be a retry, and a condition has only one winner (P2).
+	isSecondWinner := w.Conditions != object.Conditions{} || recorded.UploadConditions != object.Conditions{}
 	if !isCurrent || isSecondWinner || !isSameRequest || !meetsExpectation(w.current.Size, recorded.Outcome.Result.Checksum, &w.Object) {
 		return w.recordStatus(metadatarpc.StatusNoSuchUpload), nil
 	}
