@@ -27,6 +27,7 @@ import (
 func TestAccessControl(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *fixture){
 		"access keys": testAccessKeys, "create-only rule": testCreateOnlyRule, "identical puts": testIdenticalPuts, "conditional-only rule": testConditionalOnlyRule,
+		"identical uploads": testIdenticalUploads,
 	})
 }
 
@@ -96,6 +97,22 @@ func testCreateOnlyRule(t *testing.T, f *fixture) {
 	}
 	f.requireContent("cas/a", original)
 	mustSucceed(f.deleteObject("cas/a", ""))(t)
+}
+
+// Bug 1321. The object keeps its ETag, whose suffix is not the second upload's number of parts.
+func testIdenticalUploads(t *testing.T, f *fixture) {
+	mustSucceed(f.RunCommand("rule", "set", *f.bucket, "create-only"))(t)
+	content := generateContent(1, 6<<20)
+	uploadChecksum := func(key string, parts ...[]byte) string {
+		start := s3.CreateMultipartUploadInput{Key: &key, ContentType: new("application/octet-stream"), ChecksumAlgorithm: types.ChecksumAlgorithmCrc32}
+		return *mustSucceed(f.completeUpload(f.uploadParts(start, parts...)))(t).ChecksumCRC32
+	}
+	expected := uploadChecksum("new", content[:5<<20], content[5<<20:])
+	uploadChecksum("one part", content)
+	f.requirePut("put", content)
+	for _, key := range []string{"one part", "put"} {
+		require.Equal(t, expected, uploadChecksum(key, content[:5<<20], content[5<<20:]), key)
+	}
 }
 
 func testIdenticalPuts(t *testing.T, f *fixture) {

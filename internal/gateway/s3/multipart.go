@@ -193,7 +193,7 @@ func completeUpload(r *request) (err error) {
 	body.addText("Bucket", r.name.Bucket)
 	body.addText("Key", r.name.Key)
 	r.response.addResultETag(result.ETag)
-	body.addChecksumWithType(result.Checksum, result.ETag.Suffix)
+	body.addChecksumWithType(result.Checksum, uint16(len(input.Parts))) // An identical upload gets the ETag of an earlier one (R31).
 	body.closeElement("CompleteMultipartUploadResult")
 	return nil
 }
