@@ -15,6 +15,7 @@ const (
 	// shortPageTimeout applies once the page has an entry. It is below the read timeout of the AWS SDK for C++, which is 3 s.
 	shortPageTimeout = time.Second
 	// emptyPageTimeout applies before that, since clients such as pyarrow take an empty page for an absent prefix.
+	// It excludes the waits for other listings. If those take requestTimeout in all, the listing fails.
 	emptyPageTimeout = requestTimeout
 )
 
@@ -54,7 +55,7 @@ func (g *Gateway) collectPage(
 		Prefix: input.Prefix, Delimiter: input.Delimiter, Uploads: input.Uploads,
 		After: input.After, AfterUploadID: input.AfterUploadID, IsAfterSkipped: input.IsAfterSkipped,
 	}}, g.options.ListSkipLimit)
-	var firstRoundEnd time.Duration
+	var firstRoundEnd, waitDuration time.Duration
 	for {
 		round, err := lister.ReadRound(input.Limit+1-len(page.Entries), deadline)
 		if round == nil {
@@ -63,7 +64,7 @@ func (g *Gateway) collectPage(
 		page.Entries = append(page.Entries, round.Entries...)
 		now, timeout := g.endpoint.Runtime.Now(), shortPageTimeout
 		if firstRoundEnd = cmp.Or(firstRoundEnd, now); len(page.Entries) == 0 {
-			timeout = emptyPageTimeout
+			timeout = emptyPageTimeout + waitDuration
 		}
 		switch entryCount := len(page.Entries); {
 		case entryCount > input.Limit || entryCount == input.Limit && round.IsPaused:
@@ -77,7 +78,13 @@ func (g *Gateway) collectPage(
 		if permit.Release(); round.IsPaused {
 			permit.Cost = max(permit.Cost, skipRoundCost)
 		}
-		if err := g.continueRequest(permit, input.Client); err != nil {
+		waitTimeout := requestTimeout
+		if len(page.Entries) == 0 && input.AllowsShortPage {
+			waitTimeout -= waitDuration
+		}
+		err = permit.Continue(waitTimeout)
+		waitDuration += g.endpoint.Runtime.Now() - now
+		if err := g.convertAdmissionError(err, permit, input.Client); err != nil {
 			return object.ListPage{}, false, err
 		}
 		deadline = g.getRequestDeadline()

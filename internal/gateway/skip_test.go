@@ -1,10 +1,12 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	metadataclient "tenure/internal/metadata/client"
@@ -53,6 +55,30 @@ func TestPageBehindDeletedKeysHasAnEntry(t *testing.T) {
 		page, err := f.ListEntries(&object.ListInput{Bucket: bucketName, Prefix: "a/01", Limit: 1, AllowsShortPage: true})
 		require.NoError(t, err)
 		require.Equal(t, object.ListPage{}, page, "a prefix without keys has one page")
+	}, keepTombstones)
+}
+
+// Bug 1318. Each round holds its permit for a second, so a listing spends most of its time behind the others.
+func TestWaitForOtherListingsGivesNoEmptyPage(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.createDeletedRange()
+		const listingCount = 200
+		finishedCount, foundCount := 0, 0
+		for range listingCount {
+			f.process.Go(func() {
+				defer func() { finishedCount++ }()
+				client := slowClient{func() { f.process.Sleep(time.Second) }}
+				page, err := f.ListEntries(&object.ListInput{Bucket: bucketName, Limit: 1, AllowsShortPage: true, Client: client})
+				if !errors.Is(err, object.ErrUnavailable) && !errors.Is(err, object.ErrOverloaded) {
+					assert.NoError(t, err)
+					assert.Len(t, page.Entries, 1)
+					foundCount++
+				}
+			})
+			f.Sleep(5 * time.Millisecond)
+		}
+		require.True(t, f.WaitUntil(time.Minute, func() bool { return finishedCount == listingCount }))
+		require.Positive(t, foundCount)
 	}, keepTombstones)
 }
 
