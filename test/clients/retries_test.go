@@ -53,8 +53,14 @@ func TestRcloneAppliesAWriteOnce(t *testing.T) {
 		"rclone copyto --s3-upload-cutoff 5M large tenure:data/key",
 		"rclone copyto --s3-upload-cutoff 5M --multi-thread-cutoff 5M large tenure:data/key",
 		"rclone copyto tenure:data/source tenure:data/key",
+		"rclone -v copyto tenure:data/source --transfers 2 tenure:data/key", // Bug 1316.
 		"rclone deletefile tenure:data/key",
 	)
+	for _, flags := range []string{"--update", "-vu", "--backup-dir tenure:data/backup"} {
+		output, err := f.buildCommand(setup + "rclone copyto " + flags + " tenure:data/source tenure:data/key").CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), "a copy within the store cannot have", flags)
+	}
 	// Equal uploads of separate runs are separate writes.
 	require.Equal(t, "small", f.runScript(setup+`exec 2>log
 		rclone copyto small tenure:data/key; rclone deletefile tenure:data/key; rclone copyto small tenure:data/key; rclone cat tenure:data/key`))
