@@ -15,6 +15,7 @@ import (
 	"tenure/internal/backend/placement"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/roster"
+	"tenure/internal/gateway/s3"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/node/role"
@@ -115,7 +116,8 @@ func (c *Connection) Close() {
 func buildOptions(settings *config.Config, self config.Node) role.Options {
 	options := role.GetDefaultOptions()
 	options.SetLeaseDuration(settings.Cluster.LeaseDuration.GetValue())
-	options.SetRetryWindow(settings.Cluster.RetryWindow.GetValue())
+	// A first attempt may arrive after its retry, for as long as its signature is accepted (R16).
+	options.SetRetryWindow(max(settings.Cluster.RetryWindow.GetValue(), s3.MaxSignatureLifetime))
 	options.Metadata.RequestAgeLimit = settings.Cluster.RequestAgeLimit.GetValue()
 	options.Metadata.Index.CacheBytes = int(settings.Cluster.IndexCacheSize.GetValue())
 	options.Metadata.FitMemoryLimit(readMemoryLimit())

@@ -7,6 +7,9 @@ import (
 	"tenure/internal/gateway/http1"
 )
 
+// MaxSignatureLifetime is how long a signature in headers is accepted, if its client's clock is ahead.
+const MaxSignatureLifetime = 2 * maxClockSkew
+
 // Fixed limits. docs/s3.md lists them.
 const (
 	maxKeyBytes            = 1024
