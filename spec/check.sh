@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check.sh [quick|full] [content|copies|corruption|cut|identical|log|map|move|pipeline|plan|prune|publication|quorum|retention|role|rollback|roster|shard|version|witness]...   (default: quick, all models)
+# Usage: check.sh [quick|full] [content|copies|corruption|cut|identical|log|map|move|pipeline|plan|prune|publication|quorum|reserve|retention|role|rollback|roster|shard|version|witness]...   (default: quick, all models)
 #
 # quick checks small bounds in under two minutes; full adds the large bounds.
 # Prints one line per case. Exits with 1 if any result differs from the expected
@@ -207,6 +207,17 @@ check_move() {
 	done
 }
 
+check_reserve() {
+	check_case reserve pass
+	local mutant
+	for mutant in ANSWER_UNPROTECTED ANY_TWO_SERVERS CHECK_ONLY_ASKS_RESERVE ONLY_CURRENT_RESERVE ONLY_PROTECTED_RESERVE; do
+		check_case reserve holds_acknowledged_writes "MUTANT_$mutant"
+	done
+	# What the reserve gains, and what it costs.
+	check_case reserve 'protected<position' PROBE_ANSWER_WITHOUT_PRIMARY
+	check_case reserve has_no_new_wait PROBE_ONLY_PRIMARY_ANSWERS
+}
+
 check_role() {
 	check_case role pass
 	local mutant
@@ -307,12 +318,12 @@ check_witness() {
 	check_case witness restored_batches PROBE_SURVIVAL BATCH_COUNT=1
 }
 
-(($# > 0)) || set -- content copies corruption cut identical log map move pipeline plan prune publication quorum retention role rollback roster shard version witness
+(($# > 0)) || set -- content copies corruption cut identical log map move pipeline plan prune publication quorum reserve retention role rollback roster shard version witness
 for model in "$@"; do
 	case $model in
-	content | copies | corruption | cut | identical | log | map | move | pipeline | plan | prune | publication | quorum | retention | role | rollback | roster | shard | version | witness) "check_$model" ;;
+	content | copies | corruption | cut | identical | log | map | move | pipeline | plan | prune | publication | quorum | reserve | retention | role | rollback | roster | shard | version | witness) "check_$model" ;;
 	*)
-		echo "unknown model '$model': expected content, copies, corruption, cut, identical, log, map, move, pipeline, plan, prune, publication, quorum, retention, role, rollback, roster, shard, version or witness" >&2
+		echo "unknown model '$model': expected content, copies, corruption, cut, identical, log, map, move, pipeline, plan, prune, publication, quorum, reserve, retention, role, rollback, roster, shard, version or witness" >&2
 		exit 2
 		;;
 	esac

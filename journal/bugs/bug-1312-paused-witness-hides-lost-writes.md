@@ -11,4 +11,4 @@ Comparing at every exchange was rejected: a running replica loses no write, so o
 
 **Test.** `TestWitnessThatIsCutOffAcrossARollbackReportsTheLostWrites`, with a mutant. It also checks that a plain restart causes no report.
 
-**Cost.** After a backend server's restart, each of the five witnesses reads every replica set once. Each storage server wakes once a second. The loss itself is bug 1310.
+**Cost.** After a backend server's restart, each of the five witnesses reads every replica set once. Each storage server wakes once a second. The loss itself remains: only one of three witnesses had recorded those writes ([bug 1310](bug-1310-unprotected-answers.md)).
