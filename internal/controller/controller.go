@@ -40,11 +40,11 @@ type Dependencies struct {
 	Logger   *slog.Logger
 	// GetBusyTime returns the total time for which the owner's event loop has not been waiting. It is nil without a loop.
 	GetBusyTime func() time.Duration
-	// RecordChange may be nil. It tells the witnesses of each proposal (R59), and of a change before that is answered (R35). It blocks for a bounded time.
+	// RecordChange may be nil. It tells the witnesses of each proposal (R59). It blocks for a bounded time.
 	RecordChange func() (isRecorded bool)
 	// MayCreateMap, if set, reports whether a backend without a map is that of an empty cluster, and not of a restore (R51). It blocks for a bounded time.
 	MayCreateMap func() bool
-	// LogWitnesses is nil if no log is copied (R35).
+	// LogWitnesses is nil without witnesses. It also runs the round of a change before that is answered (R35).
 	LogWitnesses *logwitness.Client
 	// Exit ends the process. It does not block.
 	Exit func(reason error)

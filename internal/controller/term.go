@@ -254,7 +254,7 @@ func (t *term) handleRequest(request *controllerrpc.Request) (reply *controllerr
 		return &controllerrpc.Reply{MapVersion: t.getMap().Version}, nil
 	case request.Change != nil:
 		if reply, err = t.changes.handleChange(request.Change); err == nil {
-			err = t.protectChange()
+			err = t.protectRequestedChange(request.Change.Kind)
 		}
 		return reply, err
 	case request.Placeholder != "":
@@ -269,10 +269,29 @@ func (t *term) handleRequest(request *controllerrpc.Request) (reply *controllerr
 // protectChange tells the witnesses of the published maps, and then reads the backend. That read fails if a rollback
 // has removed a publication before the witnesses knew of it, in which case a fresh map lacks the change until the next election (R32).
 func (t *term) protectChange() error {
-	if t.dependencies.RecordChange == nil {
-		return nil
+	if witnesses := t.dependencies.LogWitnesses; witnesses != nil {
+		witnesses.RecordChange()
+		return t.confirmChange()
 	}
-	t.dependencies.RecordChange()
+	return nil
+}
+
+// protectRequestedChange is protectChange, and also fails after a failed round (R35). P5 covers the requests
+// for buckets, and an operator needs drains to replace dead witnesses, so those continue.
+func (t *term) protectRequestedChange(kind controllerrpc.ChangeKind) error {
+	exemptKinds := []controllerrpc.ChangeKind{
+		controllerrpc.CreateBucket, controllerrpc.DeleteBucket, controllerrpc.DrainServer, controllerrpc.CancelDrain, controllerrpc.DeclareLost,
+	}
+	if t.dependencies.LogWitnesses == nil || slices.Contains(exemptKinds, kind) {
+		return t.protectChange()
+	}
+	if err := t.dependencies.LogWitnesses.RequireRound(); err != nil {
+		return fmt.Errorf("%w: confirm the change: %w", object.ErrUnavailable, err)
+	}
+	return t.confirmChange()
+}
+
+func (t *term) confirmChange() error {
 	if _, _, err := mapstore.ReadHighestBallot(t.dependencies.Backend); err != nil {
 		return fmt.Errorf("%w: confirm the change: %w", object.ErrUnavailable, err)
 	}

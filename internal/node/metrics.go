@@ -92,7 +92,7 @@ func (m *metadataService) collectMetrics(sample *telemetry.Sample) {
 	sample.AddCounter("metadata_patch_groups_total", "Bodies stored for patches; each holds all the patches that waited for its key.", float64(owner.PatchGroupCount))
 	sample.AddCounter("metadata_replayed_outcomes_total", "Retries answered with their original outcome.", float64(owner.ReplayedCount))
 	sample.AddCounter("metadata_fenced_total", "Times that the server was fenced and joined again.", float64(owner.FenceCount))
-	sample.AddCounter("metadata_unprotected_answers_total", "Answers of the current incarnation that too few witnesses had recorded.",
+	sample.AddCounter("metadata_unprotected_answers_total", "Answers of the current incarnation, and seals and changes, that too few witnesses had recorded.",
 		float64(owner.UnprotectedCount))
 	sample.AddCounter("metadata_witness_rounds_total",
 		"Rounds of the cluster witnesses for the current incarnation. Many per second mean that its log copies fail or are late.",

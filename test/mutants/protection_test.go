@@ -21,6 +21,8 @@ func init() {
 		newMutant(35, "no read follows the round of a change", "controller/term.go",
 			"_, _, err := mapstore.ReadHighestBallot(t.dependencies.Backend); err != nil", "err := error(nil); err != nil").
 			setTest(simulationPackage, "TestChangeIsNotAcknowledgedAfterARollbackOfItsProposalOrPublication"),
+		newMutant(35, "a change succeeds after a failed round", "cluster/witness/commit.go", "if len(hosts) > 1 {", "if false {").
+			setTest(simulationPackage, "TestAdministrativeChangeFailsWhileItsSilentWitnessesSpanTwoHosts"),
 		newMutant(59, "a map is published before its round", "cluster/mapstore/writer.go", "ended.Wait(sched.Forever)", "ended.Wait(0)").
 			setTest(simulationPackage, "TestGatewayAdoptsNoMapThatARollbackHasLost"),
 		newMutant(35, "a server that is sealed after a rollback keeps waiting", "cluster/witness/publisher.go", "current != nil && isDeclined", "current != nil && false").

@@ -41,7 +41,8 @@ func TestReportsOfAPowerLossAfterWhichOneBackendServerStaysDown(t *testing.T) {
 		}
 	}
 	f.WaitUntil("the status names the command that restores the service", func() bool {
-		return strings.Contains(f.GetAdminClient().ReadStatus().FormatProblems(), "tenure exclude")
+		status := f.GetAdminClient().ReadStatus() // backend-2 may report that before backend-1 has started.
+		return status.FindNode("backend-1").Backend != nil && strings.Contains(status.FormatProblems(), "tenure exclude")
 	})
 	status := f.waitForProblem(admin.KindBackendUnavailable, "backend-3")
 	require.Equal(t, []string{"backend-3"}, status.ListProblems(admin.CategoryCause)[0].Nodes)

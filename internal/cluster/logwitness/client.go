@@ -31,6 +31,8 @@ type Backend interface {
 type ClusterWitnesses interface {
 	CountWitnesses(current *clustermap.Map) int
 	RecordChange()
+	RequireRound() error
+	GetUnprotectedCount() uint64
 	VerifyBackend() (waivedNames []string, err error)
 }
 

@@ -97,6 +97,8 @@ type Publisher struct {
 	isDeclined atomic.Bool
 	// hasReachedMajorities means that most witnesses have recorded a round. Until then, this server confirms no boot to a running member.
 	hasReachedMajorities atomic.Bool
+	// unprotectedCount counts the seals and changes that have continued after a failed round.
+	unprotectedCount atomic.Uint64
 	// Rounds of exchanges are numbered from 1, and never overlap.
 	startedCount, finishedCount atomic.Uint64
 	finished                    sched.Condition
@@ -142,8 +144,9 @@ func StartPublisher(ctx context.Context, dependencies PublisherDependencies) *Pu
 			round, interval, isDeclined := p.startedCount.Add(1), exchangeInterval, true
 			if current := p.Watcher.GetMap(); current != nil {
 				request := &ExchangeRequest{Incarnation: p.GetIncarnation(), Observations: p.Client.ListObservations()}
-				var isRecorded bool
-				if isRecorded, isDeclined = p.exchangeObservations(p.getWitnessList(current), request, callTimeout); isRecorded {
+				listed := p.getWitnessList(current)
+				var hasRecorded func(rpc.Peer) bool
+				if hasRecorded, isDeclined = p.exchangeObservations(listed, request, callTimeout); listed.hasMajorities(hasRecorded) {
 					p.hasReachedMajorities.Store(true)
 				}
 				interval = max(interval, time.Duration(len(current.Members))*intervalPerMember)
@@ -186,14 +189,15 @@ func (p *Publisher) getWitnessList(current *clustermap.Map) *witnessList {
 	return listed
 }
 
-// exchangeObservations returns once most witnesses of both lists have recorded the observations (isRecorded), or all that are not silent have answered.
+// exchangeObservations returns once most witnesses of both lists have recorded the observations, or all that are not silent have answered.
 // isDeclined means that some have answered, and none has recorded them.
-func (p *Publisher) exchangeObservations(listed *witnessList, request *ExchangeRequest, timeout time.Duration) (isRecorded, isDeclined bool) {
+func (p *Publisher) exchangeObservations(listed *witnessList, request *ExchangeRequest, timeout time.Duration,
+) (hasRecorded func(rpc.Peer) bool, isDeclined bool) {
 	current, witnesses := listed.source, listed.peers
 	request.MapVersion = current.Version
 	var pendingCount, answeredCount atomic.Int64
 	var recordedMask atomic.Uint64 // It has one bit for each index of witnesses.
-	hasRecorded := func(peer rpc.Peer) bool { return recordedMask.Load()&(1<<slices.Index(witnesses, peer)) != 0 }
+	hasRecorded = func(peer rpc.Peer) bool { return recordedMask.Load()&(1<<slices.Index(witnesses, peer)) != 0 }
 	endpoint, progress := p.selectEndpoint(listed), p.Endpoint.Runtime.NewSignal()
 	for index, peer := range witnesses {
 		isAwaited := endpoint.GetHealth(peer).IsResponsive() || endpoint == p.relaying && endpoint.GetHealth(peer).IsReachable()
@@ -229,5 +233,5 @@ func (p *Publisher) exchangeObservations(listed *witnessList, request *ExchangeR
 	for pendingCount.Load() > 0 && !listed.hasMajorities(hasRecorded) {
 		progress.Wait(sched.Forever)
 	}
-	return listed.hasMajorities(hasRecorded), recordedMask.Load() == 0 && answeredCount.Load() > 0
+	return hasRecorded, recordedMask.Load() == 0 && answeredCount.Load() > 0
 }

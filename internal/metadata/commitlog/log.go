@@ -61,7 +61,8 @@ type Statistics struct {
 	AppendedBytes     uint64
 	FenceCheckCount   uint64
 	WaiterCount       int
-	// UnprotectedCount counts the waiters of batches that were released without protection, and RoundCount the calls of RecordCommit (R35).
+	// UnprotectedCount counts the waiters of batches that were released without protection, and such seals and changes of the whole process (R35).
+	// RoundCount counts the calls of RecordCommit.
 	UnprotectedCount, RoundCount uint64
 	// CommitLatency is the recent mean time of a put plus a fence get.
 	CommitLatency time.Duration
@@ -264,6 +265,9 @@ func (l *Log) GetStatistics() Statistics {
 	defer l.mutex.Unlock()
 	statistics := l.statistics
 	statistics.CommittedSequence, statistics.AppendedBytes, statistics.CommitLatency = l.committed, l.appendedBytes.Load(), l.putLatency+l.checkLatency
+	if witnesses := l.options.LogWitnesses; witnesses != nil {
+		statistics.UnprotectedCount += witnesses.GetUnprotectedCount()
+	}
 	return statistics
 }
 

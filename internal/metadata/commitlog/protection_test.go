@@ -76,6 +76,10 @@ func (f *protectionFixture) MatchesBootToken(_ backend.Partition, token backendr
 
 func (f *protectionFixture) RecordChange() { f.recordedCount = len(f.puts) }
 
+func (*protectionFixture) RequireRound() error { return nil }
+
+func (*protectionFixture) GetUnprotectedCount() uint64 { return 0 }
+
 func (f *protectionFixture) VerifyBackend() ([]string, error) {
 	if f.isRefused {
 		return nil, errRefused
