@@ -92,3 +92,16 @@ and 0.97, 0.93 and 0.81 for single ones. Alternating runs with the third row sho
 ## The cost of the port's limits
 
 Bugs 1350 to 1352 put a `frameMonitor` on the path of every frame.
+Its cost, and that of bugs 1356 to 1358, is within the noise.
+These are thousands of blobs/s in three alternating runs of 2 s, from `BenchmarkCaches` with the servers on three cores and the client on one, on a busy machine.
+
+| Workload | `c647f681` | `db6b6323` |
+|---|---|---|
+| Batched uploads | 10.1, 9.0, 10.6 | 9.8, 10.3, 10.4 |
+| Batched uploads of 1 KiB | 105, 99, 117 | 107, 105, 103 |
+| Single uploads | 7.5, 7.5, 8.4 | 7.1, 8.0, 7.2 |
+| Batched reads | 27.9, 30.0, 31.3 | 29.0, 31.2, 29.6 |
+| Single reads | 9.1, 10.0, 10.2 | 9.6, 10.7, 10.0 |
+| `FindMissingBlobs`, new digests | 560, 608, 573 | 565, 604, 644 |
+| The same, stored blobs for the first time | 74, 71, 73 | 71, 85, 74 |
+| The same, stored blobs again | 380, 478, 381 | 460, 440, 467 |

@@ -33,6 +33,13 @@ func (c *Client) Start(connection *Connection, startedAt time.Time, memory objec
 	c.MemoryHolder, c.socket, c.startedAt = memory, connection.socket, startedAt
 }
 
+// CloseSocket makes the transfers of the request fail. Any goroutine may call it.
+func (c *Client) CloseSocket() {
+	if c.socket != nil {
+		_ = c.socket.Close()
+	}
+}
+
 // LoadSocket prefetches the state of the client's socket.
 func (c *Client) LoadSocket() { prefetch.LoadValue(c.socket) }
 

@@ -39,7 +39,7 @@ type call struct {
 	peer      *peer.Peer
 	startedAt time.Time
 	// waiter is listed while the call has neither credentials nor an authorized request.
-	waiter admission.Waiter[*stream]
+	waiter *admission.Waiter[func()]
 	// authentication is the method of the sender's credentials.
 	authentication string
 	// resource is what the access log says about the call.
@@ -93,7 +93,7 @@ func (s *Server) serveCall(_ any, transport grpc.ServerStream) error {
 // admitCall makes the decisions that need no message.
 func (c *call) admitCall() error {
 	s, budget := c.server, c.server.service.GetMemoryBudget()
-	hasEvicted := !budget.HasSpareMemory() && s.evictAnonymousCalls()
+	hasEvicted := s.anonymousCalls.AbortOverdue(budget)
 	err := c.authenticateSender()
 	sender := c.api.GetPrincipal().GetID()
 	if err == nil && sender != "" {
@@ -103,40 +103,13 @@ func (c *call) admitCall() error {
 		if sender = anonymousSender; hasEvicted {
 			budget.WaitForHeadroom(sender, admission.KindStream)
 		}
-		c.beginAnonymousWait()
+		c.waiter = s.anonymousCalls.BeginWait(func() { c.stream.cancel(admission.ErrExhausted) })
 	}
 	// A refusal holds memory too, if its client does not read it.
 	return cmp.Or(err, c.stream.identifySender(sender), c.api.Memory.IdentifySender(sender, admission.KindSmall, admission.KindLarge))
 }
 
-func (c *call) beginAnonymousWait() {
-	c.server.mutex.Lock()
-	defer c.server.mutex.Unlock()
-	c.waiter.Value = c.stream
-	c.server.anonymousCalls.AddWaiter(&c.waiter)
-}
-
-func (c *call) endAnonymousWait() {
-	if c.waiter.Value != nil {
-		c.server.mutex.Lock()
-		defer c.server.mutex.Unlock()
-		c.server.anonymousCalls.RemoveWaiter(&c.waiter)
-	}
-}
-
-// evictAnonymousCalls refuses the calls without credentials whose requests are overdue, and reports whether there was one.
-func (s *Server) evictAnonymousCalls() (hasEvicted bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for {
-		evicted := s.anonymousCalls.TakeOldest(http1.MinIdleTime, nil)
-		if evicted == nil {
-			return hasEvicted
-		}
-		evicted.Value.cancel(admission.ErrExhausted)
-		hasEvicted = true
-	}
-}
+func (c *call) endAnonymousWait() { c.server.anonymousCalls.EndWait(c.waiter) }
 
 // getHeader joins the values of a header, as HTTP does.
 func (c *call) getHeader(name string) []byte {

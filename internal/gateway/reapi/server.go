@@ -9,7 +9,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"sync"
 	"time"
 
 	remote "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
@@ -76,10 +75,8 @@ type Server struct {
 	methods    map[string]*method
 	logger     *slog.Logger
 	failureLog logging.Limiter
-
-	mutex sync.Mutex
 	// anonymousCalls has the calls without credentials that wait for a message.
-	anonymousCalls admission.WaitList[*stream]
+	anonymousCalls admission.AnonymousRequests
 }
 
 // NewServer returns a Server that is ready for Serve, and adds its operations to counters.

@@ -38,6 +38,9 @@ func (r *request) admitMemory(followsRefusal bool) error {
 		largeKind = admission.KindListing
 	} else if r.operation.isSTS() {
 		smallKind, largeKind = admission.KindTokenExchange, admission.KindTokenExchange
+		if budget := r.server.service.GetMemoryBudget(); r.server.tokenExchanges.AbortOverdue(budget) {
+			budget.WaitForHeadroom("", smallKind)
+		}
 	}
 	return r.api.AdmitMemory(smallKind, largeKind)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/gateway/admission"
 	"tenure/internal/gateway/api"
 	"tenure/internal/gateway/http1"
 	"tenure/internal/gateway/sts"
@@ -40,6 +41,9 @@ type Server struct {
 	logger        *slog.Logger
 	requestPool   prefetch.Pool[request]
 	hashQueues    [sched.MaxLoopCount]hashQueues
+
+	// tokenExchanges has the requests to STS that wait for their bodies.
+	tokenExchanges admission.AnonymousRequests
 
 	// pipelineCount counts the hashPipelines, and hashingCount their goroutines.
 	pipelineCount, hashingCount atomic.Int64

@@ -19,8 +19,9 @@ var errSTSTooLarge = newError(400, "ValidationError", "The body exceeds %d bytes
 func (o *operation) isSTS() bool { return o.scope == scopeService && o.name == stsOperationName }
 
 func serveSTS(r *request) error {
+	waiter := r.server.tokenExchanges.BeginWait(r.client.CloseSocket)
 	body, err := readLimitedBody(r, false, sts.MaxRequestBytes, errSTSTooLarge)
-	if err != nil {
+	if r.server.tokenExchanges.EndWait(waiter); err != nil {
 		return err
 	}
 	_, query, _ := bytes.Cut(r.target, []byte("?"))

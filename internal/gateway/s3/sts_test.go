@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/gateway/admission"
+	"tenure/internal/gateway/http1"
 	"tenure/internal/gateway/sts"
 )
 
@@ -34,4 +35,18 @@ func TestAnonymousRequestsCannotTakeTheMemoryOfSTS(t *testing.T) {
 	f.fillShare("", admission.KindSmall, limitBytes*5/8)
 	reply := f.openConnection().sendText(fmt.Sprintf("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", len(body), body)).readReply()
 	require.Contains(t, reply.body, "<Code>MissingAuthenticationToken</Code>")
+}
+
+func TestStalledSTSRequestsYield(t *testing.T) {
+	const body = "Action=GetCallerIdentity"
+	f := startFixture(t, func(options *testOptions) { options.MaxBufferedBytes, options.StallTimeout = 4<<20, time.Hour })
+	head := fmt.Sprintf("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n", len(body))
+	for range 200 {
+		f.openConnection().sendText(head)
+	}
+	waitUntil(t, func() bool { return f.server.GetStatistics().RejectedRequests > 0 })
+	waitUntil(t, func() bool {
+		time.Sleep(http1.MinIdleTime)
+		return strings.Contains(f.openConnection().sendText(head+body).readReply().body, "<Code>MissingAuthenticationToken</Code>")
+	})
 }
