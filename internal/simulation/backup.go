@@ -135,6 +135,7 @@ func (d markDelayer) Send(call rpc.Call) {
 // It returns whether the clone has published that round.
 func (a *simulatedArchive) runClone(snapshot *clustermap.Map, pause func()) (isPublished bool, err error) {
 	chain := archive.GetChain(snapshot)
+	a.checker.hasClone = true
 	point, _, err := archive.ReadHead(a.files, chain.Head)
 	if err != nil {
 		return false, err

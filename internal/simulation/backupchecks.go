@@ -67,6 +67,8 @@ type archiveChecker struct {
 	versionTimes []versionTime
 	// allowsLostBodies is set once a test has lost every copy of a body.
 	allowsLostBodies bool
+	// hasClone is set once a test has started a second writer.
+	hasClone bool
 	// isSuspended is set while a test has damaged the archive.
 	isSuspended bool
 }
@@ -90,6 +92,8 @@ func (a *archiveChecker) checkCall(operation storetest.Operation, name string) {
 		if err := a.checkPoint(name); err != nil {
 			a.Fail(fmt.Errorf("restore point %s: %w", name, err))
 		}
+	case operation == storetest.OperationPut && strings.HasPrefix(name, "conflicts/") && !a.hasClone:
+		a.Fail(fmt.Errorf("R63: %s was stored, and the archive has one writer", name))
 	case operation == storetest.OperationDelete && isKnown:
 		a.points[name] = nil
 		a.CountFault("reached: restore point pruned")
