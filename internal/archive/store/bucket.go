@@ -80,6 +80,7 @@ func openBucket(location Location) (Store, error) {
 			options.Backoff = retry.NewExponentialJitterBackoff(maxRetryDelay)
 		}),
 		HTTPClient: limitedClient{awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
+			transport.Proxy = nil // The default obeys the environment.
 			transport.TLSClientConfig, transport.ResponseHeaderTimeout = tlsConfig, responseTimeout
 			transport.MaxIdleConns, transport.MaxIdleConnsPerHost = idleConnections, idleConnections
 		})},

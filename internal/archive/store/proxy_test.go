@@ -1,23 +1,16 @@
 package store
 
 import (
-	"errors"
 	"testing"
 
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/stretchr/testify/require"
-
-	"tenure/internal/platform/knownissue"
 )
 
-// Package http reads the proxy variables once in a process, so the test inspects the transport instead of setting them.
+// Bug 1435. Package http reads the proxy variables once in a process, so the test inspects the transport instead of setting them.
 func TestBucketUsesNoProxyFromTheEnvironment(t *testing.T) {
 	opened, err := Open(Location{URL: "s3://archive", Endpoint: "http://127.0.0.1:1", AccessKeyID: "key", SecretAccessKey: "secret"})
 	require.NoError(t, err)
 	client := opened.(*bucket).client.Options().HTTPClient.(limitedClient).HTTPClient.(*awshttp.BuildableClient)
-	var violation error
-	if client.GetTransport().Proxy != nil {
-		violation = errors.New("the transport of an S3 archive has a Proxy function, expected none")
-	}
-	knownissue.Check(t, 1435, violation)
+	require.Nil(t, client.GetTransport().Proxy)
 }

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
@@ -49,12 +50,16 @@ func (e *environment) openArchive(settings *clustermap.BackupSettings) (checkedS
 		}
 		e.openedStore.Store(opened)
 	}
-	checked := checkedStore{opened}
+	checked := checkedStore{opened, e.SecretCheck}
 	return checked, checked.checkHeader()
 }
 
 // checkedStore fails a put that may have gone to the directory under an archive's mount.
-type checkedStore struct{ *boundedStore }
+type checkedStore struct {
+	*boundedStore
+	// secretCheck is that of the present cluster.secret.
+	secretCheck []byte
+}
 
 func (c checkedStore) Put(name string, parts ...[]byte) error {
 	if err := c.boundedStore.Put(name, parts...); err != nil {
@@ -70,6 +75,9 @@ func (c checkedStore) checkHeader() error {
 	}
 	if err == nil && header.ID != c.settings.ArchiveID {
 		return fmt.Errorf("%s has archive ID=%016x, expected %016x; mount that one, or stop and start the backup", c.settings.URL, header.ID, c.settings.ArchiveID)
+	}
+	if err == nil && !bytes.Equal(header.SecretCheck, c.secretCheck) {
+		return fmt.Errorf("%s is the archive of a previous cluster.secret; stop the backup, and start it into a new archive", c.settings.URL)
 	}
 	return err
 }

@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"tenure/internal/platform/knownissue"
 )
 
-// A command opens the archive before it waits for the nodes. Another command may begin the restore from a later point meanwhile.
+// Bug 1438. A command opens the archive before it waits for the nodes. Another command may begin the restore from a later point meanwhile.
 func TestRestoreContinuesFromAPointThatIsNewerThanItsListing(t *testing.T) {
 	const begunRound = 4
 	memory := writeArchive(t)
@@ -21,10 +19,6 @@ func TestRestoreContinuesFromAPointThatIsNewerThanItsListing(t *testing.T) {
 	writePoint(t, memory, begunRound, writeRun(t, memory, begunRound, writeObjects(t, memory, begunRound)))
 
 	found, err := NewClusterRestore(nil, source).findBegunPoint(fmt.Sprintf(restorePointFormat, source.Header.ID, begunRound), selected, true)
-	if err == nil {
-		require.EqualValues(t, begunRound, found.Round)
-	} else {
-		require.ErrorContains(t, err, "has expired")
-	}
-	knownissue.Check(t, 1438, err)
+	require.NoError(t, err)
+	require.EqualValues(t, begunRound, found.Round)
 }

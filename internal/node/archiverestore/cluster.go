@@ -145,7 +145,15 @@ func (r *ClusterRestore) findBegunPoint(begun string, selected archive.PointID, 
 	} else if archiveID != r.source.Header.ID {
 		return selected, fmt.Errorf("the cluster was restored from another archive than %s; %w", r.source.URL, errOtherCluster)
 	}
-	index := slices.IndexFunc(r.source.Points, func(id archive.PointID) bool { return id.Round == round })
+	isBegun := func(id archive.PointID) bool { return id.Round == round }
+	if !slices.ContainsFunc(r.source.Points, isBegun) { // Another command may have listed the archive later.
+		points, err := archive.ListPoints(r.source.Store)
+		if err != nil {
+			return selected, err
+		}
+		r.source.Points = points
+	}
+	index := slices.IndexFunc(r.source.Points, isBegun)
 	switch {
 	case index < 0:
 		return selected, fmt.Errorf("the restore point from which the cluster was begun has expired; %w", errOtherCluster)
