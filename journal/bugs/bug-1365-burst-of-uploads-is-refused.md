@@ -16,8 +16,8 @@ These are single builds on four cores, with compression. The refusals are counte
 | 7.7 | 2 GiB | 20,000 of 20 KB | 35,310 refusals, not cached | None, cached |
 | 9.0 | 2 GiB | 20,000 of 20 KB | Not run | None, cached |
 | 7.7 | 1 GiB | 10,000 of 20 KB | Not run | None, cached |
-| 7.7 | 2 GiB | 8,000 of 150 KB | 35,084 refusals, not cached | 10,166, cached |
-| 7.7 | 2 GiB | 1,500 of 1 MB | 8,721 refusals, not cached | 8,692, not cached |
+| 7.7 | 2 GiB | 8,000 of 150 KB | 35,084 refusals, not cached | 10,347, cached |
+| 7.7 | 2 GiB | 1,500 of 1 MB | 8,721 refusals, not cached | 8,644, not cached |
 
 The last two bursts take longer than the 1.5 s that a request waits, and their windows alone exceed the budget: see bug 1475.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent model, while it fixed bug 1365.
 
-**How it shows.** With a memory limit of 2 GiB, Bazel 7.7 uploads an output directory of 1,500 files of 1 MB with compression. It is refused 8,700 times, exhausts its retries, and caches nothing. `c647f681` does the same.
+**How it shows.** With a memory limit of 2 GiB, Bazel 7.7 uploads an output directory of 1,500 files of 1 MB with compression. It is refused 8,600 times, exhausts its retries, and caches nothing. `c647f681` does the same.
 
 **Cause.** Bazel starts all uploads at once. Each reserves 10 MiB for its decoder, so few run at a time, and the others are refused after 1.5 s.
 Meanwhile each holds up to its window of 256 KiB, which together exceeds the sender's share, and so pauses the input of those that run.
