@@ -101,7 +101,7 @@ func setWriteRule(c adminContext, confirmRemoval func(adminContext, string) erro
 			if rule.Prefix != prefix || isRuleIncluded(rule.Kind, kind) {
 				continue
 			}
-			const removal = "A prefix has one rule, so %s for %q replaces its rule %s, and allows what that forbids. To keep both, use a longer prefix."
+			const removal = "A prefix has one rule, so %s for %q replaces its rule %s, and allows what that forbids. To keep it, use another prefix."
 			if err := confirmRemoval(c, fmt.Sprintf(removal, kind, c.arguments[0], rule.Kind)); err != nil {
 				return err
 			}

@@ -153,7 +153,7 @@ func addPermissionFlags(command *cobra.Command) func() (*controllerrpc.Permissio
 		switch hasGrants := len(grants) > 0; {
 		case err != nil:
 			return nil, err
-		case *administrator && hasGrants:
+		case command.Flags().Changed("admin") && *administrator == hasGrants:
 			return nil, errAmbiguousPermissions
 		case *administrator || hasGrants:
 			return permissions, nil

@@ -6,7 +6,7 @@
 
 **Cause.** A prefix has one rule. The recipe omitted its rule, which only its test set.
 
-**Fix.** Replacing a rule needs `--yes`, unless the new one forbids all that the old one does. The recipe has its own prefix and sets its rule, and its test runs it under `create-only`.
+**Fix.** Replacing a rule needs `--yes`, unless the new one forbids all that the old one does. The recipe has its own prefix and sets its rule. The manual's example of `create-only` is beside that prefix, because nesting them shows bug 1427.
 
 **Cost.** A script that replaces a rule by a weaker one needs `--yes`.
 

@@ -1,6 +1,6 @@
 # Bug 1427: under `create-only`, a result that has lost its blob is a miss for ever (open)
 
-**Found by** an independent model, on real processes, with the manual's two rules: `create-only` on `cache/main/`, and `bazel-cache` on `cache/main/bazel/`.
+**Found by** an independent model, on real processes, with `create-only` on `cache/main/`, and `bazel-cache` on `cache/main/bazel/`. The manual's examples no longer nest them.
 
 **How it shows.** An eviction takes a blob and leaves the result that names it. If the action's output differs between builds, every build gets a miss, and then `FAILED_PRECONDITION` for its own result.
 The entry outlasted two and a half turnovers of the cache. Without `create-only`, the first build replaces it.

@@ -80,7 +80,8 @@ func TestSccache(t *testing.T) {
 		f.writeFile(fmt.Sprintf("%d.c", number), fmt.Appendf(nil, "int get_%d(void) { return %d; }\n", number, number))
 	}
 	f.environment = append(f.environment, "SCCACHE_SERVER_UDS="+f.directory+"/socket")
-	f.runScript("exec >server.log 2>&1\n" + f.readSnippet("sccache"))
+	socketPath := f.runScript("exec 3>&1 >server.log 2>&1\n{\n" + f.readSnippet("sccache") + `} 3>&-; printf %s "$SCCACHE_SERVER_UDS" >&3`)
+	f.environment = append(f.environment, "SCCACHE_SERVER_UDS="+socketPath)
 	t.Cleanup(func() { f.runScript("sccache --stop-server") })
 	const compileAll = "for source in *.c; do sccache cc -c $source -o $source.o; touch started; done"
 	f.runThroughOwnerDeath("cache", "sccache/.sccache_check", compileAll)

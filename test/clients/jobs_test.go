@@ -102,7 +102,7 @@ func TestBazelWithACredentialHelperAndVerifiedContent(t *testing.T) {
 		f.copyTestData("bazel/" + name)
 	}
 	f.writeFile("token", []byte(f.issuer.CreateToken(oidctest.NewGitHubClaims("", "8812"))))
-	f.runScript("tenure rule set cache/main/ create-only; mv bazel first; cp -r first second") // That rule is the example of docs/operations.md.
+	f.runScript("mv bazel first; cp -r first second")
 	build := `token_file=$HOME/token; bazel() { command bazel --output_base="$PWD.output" "$@"; }; trap 'chmod -R u+w "$PWD.output"' EXIT` + "\n" +
 		readPageSnippet(t, "jobs.md", "Bazel")
 	// A server would keep the job's credentials for the next job (bug 1416).

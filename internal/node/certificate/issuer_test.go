@@ -6,15 +6,12 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"tenure/internal/platform/knownissue"
 )
 
 func TestReloadRefusesAChainWithAnExpiredIssuer(t *testing.T) {
@@ -37,9 +34,5 @@ func TestReloadRefusesAChainWithAnExpiredIssuer(t *testing.T) {
 	require.NoError(t, pair.Reload())
 
 	writeChain(now.Add(-time.Hour))
-	var violation error
-	if pair.Reload() == nil {
-		violation = errors.New("a chain whose issuer expired an hour ago replaced a valid one")
-	}
-	knownissue.Check(t, 1426, violation)
+	require.ErrorContains(t, pair.Reload(), "certificate 2 of the chain is valid only from")
 }

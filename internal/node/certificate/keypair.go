@@ -37,7 +37,7 @@ func (p *KeyPair) Reload() error {
 	}
 	loaded, err := tls.X509KeyPair(chainPEM, keyPEM)
 	if previous := p.current.Load(); err == nil && previous != nil {
-		err = checkReplacement(chainPEM, loaded.Leaf, previous.Leaf, time.Now())
+		err = checkReplacement(chainPEM, &loaded, previous, time.Now())
 	}
 	if err == nil {
 		p.current.Store(&loaded)
@@ -46,26 +46,31 @@ func (p *KeyPair) Reload() error {
 }
 
 // checkReplacement finds the defects that package tls ignores, and clients do not. A start has no better certificate, so it omits this check.
-func checkReplacement(chainPEM []byte, leaf, previous *x509.Certificate, now time.Time) error {
-	certificateCount := 0
+func checkReplacement(chainPEM []byte, next, previous *tls.Certificate, now time.Time) error {
 	block, rest := pem.Decode(chainPEM)
-	for ; block != nil; block, rest = pem.Decode(rest) {
-		if block.Type != "CERTIFICATE" {
-			continue
-		}
-		certificateCount++
-		if _, err := x509.ParseCertificate(block.Bytes); err != nil {
-			return fmt.Errorf("certificate %d of the chain: %w", certificateCount, err)
-		}
+	for block != nil {
+		block, rest = pem.Decode(rest)
 	}
-	isValid := func(checked *x509.Certificate) bool {
-		return !now.Before(checked.NotBefore) && !now.After(checked.NotAfter)
-	}
-	switch {
-	case bytes.HasPrefix(bytes.TrimSpace(rest), []byte("-")) || certificateCount < bytes.Count(chainPEM, []byte("-----BEGIN CERTIFICATE-----")):
+	if bytes.HasPrefix(bytes.TrimSpace(rest), []byte("-")) || len(next.Certificate) < bytes.Count(chainPEM, []byte("-----BEGIN CERTIFICATE-----")) {
 		return errors.New("the chain has an incomplete PEM block")
-	case !isValid(leaf) && isValid(previous):
-		return fmt.Errorf("the certificate is valid only from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+	}
+	if checkChain(previous, now) != nil {
+		return nil
+	}
+	return checkChain(next, now)
+}
+
+// checkChain checks the dates of only the leaf and its issuer, since clients ignore an expired cross-signature after those.
+func checkChain(chain *tls.Certificate, now time.Time) error {
+	for index, encoded := range chain.Certificate {
+		parsed, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return fmt.Errorf("certificate %d of the chain: %w", index+1, err)
+		}
+		if (index == 0 || index == 1 && bytes.Equal(parsed.RawSubject, chain.Leaf.RawIssuer)) && (now.Before(parsed.NotBefore) || now.After(parsed.NotAfter)) {
+			return fmt.Errorf("certificate %d of the chain is valid only from %s to %s",
+				index+1, parsed.NotBefore.Format(time.RFC3339), parsed.NotAfter.Format(time.RFC3339))
+		}
 	}
 	return nil
 }
