@@ -1,11 +1,11 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"tenure/internal/platform/knownissue"
+	"github.com/stretchr/testify/require"
+
 	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/simulator"
 )
@@ -39,9 +39,25 @@ func TestSlowStorageServersAttractNoNewConnections(t *testing.T) {
 		f.Sleep(2 * time.Second)
 		addedCount = len(isOpen) - openCount
 	})
-	var violation error
-	if addedCount > openCount/4 {
-		violation = fmt.Errorf("the storage servers had %d connections, and got %d more while they were slow", openCount, addedCount)
-	}
-	knownissue.Check(t, 60, violation)
+	t.Logf("the storage servers had %d connections, and got %d more while they were slow", openCount, addedCount)
+	require.LessOrEqual(t, addedCount, openCount/4)
+}
+
+// The storage servers have a third of their CPU time to spare, and a stall of 600 ms makes every call to them late.
+func TestStorageServersThatPayForConnectionsRecoverFromAStall(t *testing.T) {
+	scenario := newPlacementScenario(3, 40, 24)
+	scenario.StorageCount = 6
+	runPlacementSeeds(t, scenario, 1, func(f *placementFixture) {
+		f.startCreates(2 * time.Millisecond)
+		f.Sleep(3 * time.Second)
+		for _, n := range f.listNodes(roleStorage) {
+			cost := simulator.Degradation{Destination: n.name, MessageCost: 3 * time.Millisecond, ConnectionCost: 60 * time.Millisecond, BusyTime: &n.busyTime}
+			defer f.DegradeLinks(cost)()
+			n.process.Pause()
+			f.Schedule(600*time.Millisecond, n.process.Resume)
+		}
+		_, longest := f.measureLatencies(func() { f.Sleep(5 * time.Second) })
+		t.Logf("the longest request took %v, and one server was busy for %v", longest, f.listNodes(roleStorage)[0].busyTime)
+		require.Less(t, longest, 2*time.Second)
+	})
 }

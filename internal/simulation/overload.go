@@ -22,14 +22,16 @@ const (
 	maxFloodDuration = 3 * time.Second
 	// floodReadShare is the part of a flood that reads an earlier key.
 	floodReadShare = 0.2
+	// handshakeCost is the CPU time of a new connection on a server that limitCPU holds back.
+	handshakeCost = 5 * time.Millisecond
 )
 
 // cpuCosts is the CPU time of a server that limitCPU holds back. An owner pays for each request, and the other
 // roles mostly for the bytes of their batches.
 var cpuCosts = map[roleName]simulator.Degradation{
-	roleMetadata: {MessageCost: 2 * time.Millisecond, CountRequests: metadatarpc.CountRequests},
-	roleStorage:  {MessageCost: 100 * time.Microsecond, ByteCost: time.Microsecond},
-	roleBackend:  {MessageCost: 100 * time.Microsecond, ByteCost: 5 * time.Microsecond},
+	roleMetadata: {MessageCost: 2 * time.Millisecond, ConnectionCost: handshakeCost, CountRequests: metadatarpc.CountRequests},
+	roleStorage:  {MessageCost: 100 * time.Microsecond, ConnectionCost: handshakeCost, ByteCost: time.Microsecond},
+	roleBackend:  {MessageCost: 100 * time.Microsecond, ConnectionCost: handshakeCost, ByteCost: 5 * time.Microsecond},
 }
 
 func init() {

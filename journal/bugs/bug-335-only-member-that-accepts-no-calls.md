@@ -16,7 +16,7 @@ Two majorities intersect, so under a lasting fault the loser cannot win an arbit
 | The same, if it can call most storage servers | Two servers that accept no calls both can. In the simulator the second then deposed the first |
 | An only member resigns unless most storage servers' heartbeats arrive | Not built. Heartbeats are 2 s apart, and longer in a large cluster, and a successor has no evidence that it is better placed |
 | The first version of the fix | A winner that needed a relay to another member resigned for that, and then deposed its successor: 15 elections in 30 s. A deposition now counts as a resignation, so the winner inherits such cuts |
-| Arbitrate unless the member is suspected | A slow backend delays that, so the case of [bug 60](bug-60-large-cluster-outages.md) ran 40 to 50 arbitrations, and was slower in 2 of 4 pairs of runs. Each now needs two observed renewals, which left 1 and 10 in two runs (`TestDeadMemberIsArbitratedAtMostOnce`) |
+| Arbitrate unless the member is suspected | A slow backend delays that, so the case of [bug 1480](bug-1480-takeover-on-one-saturated-core.md) ran 40 to 50 arbitrations, and was slower in 2 of 4 pairs of runs. Each now needs two observed renewals, which left 1 and 10 in two runs (`TestDeadMemberIsArbitratedAtMostOnce`) |
 
 **Tests.** `TestRestartedServerReplacesAnOnlyMemberThatAcceptsNoCalls` and `TestSideWithMostStorageHostsKeepsTheShards` failed before the fix, and `TestServerThatDeposesAPartitionedControllerKeepsTheRole` with its first version.
 `TestServerThatMostStorageServersCannotCallDeposesNoController` fails without the second ping, or if half of the votes suffice. Each requires 40 s without an election or a seal.

@@ -35,7 +35,7 @@ Runs with a write outage over 10 s in the simulator, on the sets of bug 380. Bot
 Two runs newly exceeded 10 s, one of them only at the third gateway. Their faults were repeated with 60 seeds each: 5 and 41 exceeded it before, and 3 and 43 after.
 
 **Cost.** A new call, `controller.ping_arbiter`. Each gateway sends up to eight a second, and two in the largest clusters. An idle cluster of 40 gateways and 23 other processes used 2 to 6% more CPU.
-On the starved core of [bug 60](bug-60-large-cluster-outages.md), five pairs of runs on a busy machine took 6.5 to over 30 s before (median 13.3 s), and 5.0 to over 30 s after (10.5 s).
+On the starved core of [bug 1480](bug-1480-takeover-on-one-saturated-core.md), five pairs of runs on a busy machine took 6.5 to over 30 s before (median 13.3 s), and 5.0 to over 30 s after (10.5 s).
 No arbitration has a winner while no gateway runs: in the simulator, recovery after a pause of all gateways took 2.4 to 2.5 s instead of 2.1 to 2.2 s. With 335 storage servers pings are 2 s apart, and bug 336's fault took 4.8 and 6.0 s instead of 4.8 and 5.0 s.
 With four of five metadata servers cut off, 20 seeds took 8.9 to 13.2 s (median 9.8 s) instead of 6.8 to 12.7 s (9.6 s).
 

@@ -16,7 +16,7 @@ An owner answers a listing for the shards that it serves, if those are at least 
 
 On one core, keys then waited 1.3 s and listings 1.4 s. With the backend at 2% of a core, keys waited 3.8 to 4.6 s and listings up to 5.0 s in three runs, on a busy machine.
 That case no longer repeats with any build: `7f9a478` took 4.7 and 5.5 s in two runs. So those runs do not show that this fix was what it needed.
-Two causes of long outages on starved cores were traced and fixed since, in [bug 60](bug-60-large-cluster-outages.md) and [bug 61](bug-61-lease-expires-without-fault.md).
+Two causes of long outages on starved cores were traced and fixed since, in [bug 1480](bug-1480-takeover-on-one-saturated-core.md) and [bug 61](bug-61-lease-expires-without-fault.md).
 
 **Tests.** `TestTakeoverOfThousandsOfShardsOnASlowBackend` and `TestListingsSucceedDuringALongRebalance` both failed before the fix. `TestTakeoverOfThousandsOfShardsOnOneCore` reports the outage on real processes, and never fails, since it depends on timing.
 

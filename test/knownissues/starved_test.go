@@ -143,7 +143,7 @@ func TestLossOfTheControllerAndItsStandbysOnOneCore(t *testing.T) {
 	for _, faultTarget := range faultTargets {
 		faultTarget.Kill()
 	}
-	knownissue.Report(t, 60, f.checkAvailability())
+	knownissue.Report(t, 1480, f.checkAvailability())
 }
 
 // TestThrottledMemberKeepsItsLease in package controller is the deterministic test of bug 61.

@@ -143,7 +143,8 @@ func startRelayingFollower(ctx context.Context, environment Environment, options
 
 func newFollower(environment Environment, watcher *mapstore.Watcher, options Options) Follower {
 	if environment.BackendClient != nil {
-		environment.BackendClient.GetDirectory().SetHintSources(clustermap.ListRelays(watcher))
+		listMembers, listStorageServers := clustermap.ListRelays(watcher)
+		environment.BackendClient.GetDirectory().SetHintSources(func() []rpc.Peer { return append(listMembers(), listStorageServers()...) })
 	}
 	return Follower{Watcher: watcher, ControllerClient: controllerclient.New(environment.Endpoint, watcher, options.ControllerClient, environment.Logger)}
 }

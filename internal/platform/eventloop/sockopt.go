@@ -23,7 +23,12 @@ func (c *Connection) GetRetransmissionState() (timeoutCount int, acknowledgedByt
 }
 
 // TransferState holds the kernel's byte counts of a connection. UnacknowledgedBytes includes those that it has yet to send.
-type TransferState struct{ AcknowledgedBytes, UnacknowledgedBytes, ReceivedBytes uint64 }
+type TransferState struct {
+	AcknowledgedBytes, UnacknowledgedBytes, ReceivedBytes uint64
+	HasUnsentBytes                                        bool
+	// IsWindowClosed is set if the peer's kernel has acknowledged every packet, and accepts no further one.
+	IsWindowClosed bool
+}
 
 // GetTransferState may be called whenever GetRetransmissionState may.
 func (c *Connection) GetTransferState() (TransferState, error) {
@@ -36,5 +41,8 @@ func (c *Connection) GetTransferState() (TransferState, error) {
 	if err != nil {
 		return TransferState{}, os.NewSyscallError("getsockopt", err)
 	}
-	return TransferState{info.Bytes_acked, uint64(unacknowledgedBytes), info.Bytes_received}, nil
+	return TransferState{
+		AcknowledgedBytes: info.Bytes_acked, UnacknowledgedBytes: uint64(unacknowledgedBytes), ReceivedBytes: info.Bytes_received,
+		HasUnsentBytes: info.Notsent_bytes > 0, IsWindowClosed: info.Unacked == 0 && info.Snd_wnd < info.Snd_mss,
+	}, nil
 }

@@ -22,13 +22,6 @@ const (
 	PeerRefused
 )
 
-const (
-	// A peer's hedge budget grows by one for each callsPerHedge calls, and for each hedgeInterval.
-	callsPerHedge  = 10
-	hedgeInterval  = 100 * time.Millisecond
-	maxHedgeBudget = 16
-)
-
 // Health is the state of one peer, shared by all lanes and event loops. Any goroutine may call its methods.
 type Health struct {
 	table *HealthTable
@@ -37,8 +30,14 @@ type Health struct {
 	state atomic.Uint32
 	// relay is set while state is PeerRelayed.
 	relay atomic.Pointer[Peer]
-	// listRelays is that of the latest Endpoint with relays that has used the peer.
-	listRelays atomic.Pointer[func() []Peer]
+	// relayTiers is that of the latest Endpoint with relays that has used the peer.
+	relayTiers atomic.Pointer[relayTiers]
+	// channels is replaced under mutex.
+	channels atomic.Pointer[[]Channel]
+	// hasDeferredCopies asks the monitor to notify the subscribers again, since a call has lacked the budget for a new route.
+	hasDeferredCopies atomic.Bool
+	// isLinkSuspect is set while the peer's kernel acknowledges nothing, so the peer is not merely late.
+	isLinkSuspect atomic.Bool
 	// lanes counts the calls other than probes.
 	lanes   [LaneCount]struct{ startedCount, endedCount atomic.Uint64 }
 	path    pathCheck
@@ -49,7 +48,7 @@ type Health struct {
 	hasReceived, isQueried atomic.Bool
 	answeringRelay         atomic.Pointer[Peer]
 	isMonitored            atomic.Bool
-	isProbePending         atomic.Bool
+	isProbePending         [LaneCount]atomic.Bool
 	ticks                  tickCounts
 
 	mutex         sync.Mutex
@@ -98,22 +97,6 @@ func (h *Health) HasBeenReachable(duration time.Duration) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.IsReachable() && (h.recoveredAt == 0 || h.table.runtime.Now()-h.recoveredAt >= duration)
-}
-
-// TryHedge reports whether a slow call to this peer may be duplicated, and takes that from the
-// peer's budget. Failover from a peer that is not responsive needs no budget.
-func (h *Health) TryHedge() bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	now := h.table.runtime.Now()
-	startedCount, _ := h.countCalls()
-	growth := float64(startedCount-h.hedgeStartedCount)/callsPerHedge + float64(now-h.hedgeTime)/float64(hedgeInterval)
-	h.hedgeBudget, h.hedgeTime, h.hedgeStartedCount = min(h.hedgeBudget+growth, maxHedgeBudget), now, startedCount
-	if h.hedgeBudget < 1 {
-		return false
-	}
-	h.hedgeBudget--
-	return true
 }
 
 // countCalls sums the lanes.
@@ -220,7 +203,8 @@ func (h *Health) updateState(change func()) {
 	if state <= PeerRelayed && PeerState(h.state.Load()) > PeerRelayed {
 		h.recoveredAt = h.table.runtime.Now()
 	}
-	if PeerState(h.state.Swap(uint32(state))) != state || h.relay.Load() != previousRelay {
+	if PeerState(h.state.Swap(uint32(state))) != state || h.relay.Load() != previousRelay || h.hasDeferredCopies.Load() {
+		h.hasDeferredCopies.Store(false)
 		for subscription := h.subscriptions; subscription != nil; subscription = subscription.next {
 			notifiers = append(notifiers, subscription.notifier)
 		}

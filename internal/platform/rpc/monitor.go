@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/sched"
 )
 
@@ -25,12 +26,8 @@ const (
 	// expiryTick is the number of ticks without a call or a query after which the evidence against a peer is dropped.
 	expiryTick   = 200
 	probeTimeout = time.Second
-	// A search for a relay tries relayProbeCount of them in each round. Every process searches
-	// for a dead peer at once, so the ticks between two rounds double up to maxSearchTicks.
-	relayProbeCount = 3
-	maxSearchTicks  = 32
-	// The fallback relays are tried once the rounds are fallbackSearchTicks apart, which is from the third round on.
-	fallbackSearchTicks = 16
+	// Every process searches for a relay to a dead peer at once, so the ticks between two rounds double up to maxSearchTicks.
+	maxSearchTicks = 32
 	// Beyond fullRatePeerCount unresponsive peers, the probes of all of them together do not increase, and the searches
 	// for relays decrease. So many suggest an overload, which probes and the connections of relays would sustain.
 	fullRatePeerCount = 8
@@ -48,6 +45,7 @@ type HealthTable struct {
 	peers        atomic.Pointer[map[Peer]*Health]
 	isClosed     atomic.Bool
 	relayedCount atomic.Uint64
+	budget       repeatBudget
 	// listFallbackRelays may be nil.
 	listFallbackRelays atomic.Pointer[func() []Peer]
 	// latestRelay is the relay that most recently answered for any peer. It belongs to the monitor.
@@ -58,6 +56,8 @@ type HealthTable struct {
 	refusedCount int
 	// hasRelayedPeer is set if any peer had a relay at the last tick. It belongs to the monitor.
 	hasRelayedPeer bool
+	// nextBulkProbeDial enforces bulkProbeDialInterval. It belongs to the monitor.
+	nextBulkProbeDial time.Duration
 
 	mutex sync.Mutex
 	// newPeers holds those that peers lacks. Copying peers for each would be quadratic, so that waits for as many lookups as it has.
@@ -145,7 +145,7 @@ func (t *HealthTable) startMonitoring(health *Health) {
 	defer t.mutex.Unlock()
 	if t.added = append(t.added, health); !t.isMonitorRunning {
 		t.isMonitorRunning = true
-		// GoOnLoop selects the first loop for a goroutine, so all probes share one connection for each peer.
+		// GoOnLoop selects the first loop for a goroutine, so the probes that need a new connection share one for each peer.
 		t.runtime.Go(func() { t.runtime.GoOnLoop(t.runMonitor) })
 	}
 }
@@ -182,7 +182,9 @@ type tickCounts struct {
 	// quiet counts the ticks since the last frame, relayQuiet since the last answer through the relay, and unused since the last call or query.
 	quiet, relayQuiet, unused int
 	// The next round of the search for a relay is when quiet reaches nextSearch, searchInterval after the previous one.
-	nextSearch, searchInterval int
+	nextSearch, searchInterval, searchRound int
+	// unacknowledged counts the latest ticks without a connection or with ChannelSample.IsUnacknowledged, and congested those with IsCongested.
+	unacknowledged, congested int
 	// directProbe is the value of quiet at the latest direct probe, or 0.
 	directProbe int
 	// startedCount is the number of started calls at the previous tick.
@@ -196,22 +198,31 @@ func (h *Health) advanceTick() bool {
 	if ticks.unused++; h.isQueried.Swap(false) || isPending || startedCount != ticks.startedCount {
 		ticks.unused = 0
 	}
-	ticks.startedCount = startedCount
+	if startedCount != ticks.startedCount {
+		h.table.budget.recordCalls(startedCount-ticks.startedCount, h.table.runtime.Now())
+	}
+	if ticks.startedCount = startedCount; h.hasDeferredCopies.Load() {
+		h.updateState(func() {})
+	}
 	if ticks.unused >= expiryTick {
 		h.endPathCheck()
 		h.RecordFrame()
 	}
 	answeringRelay := h.answeringRelay.Swap(nil)
-	if listRelays := h.listRelays.Load(); listRelays != nil && PeerState(h.state.Load()) == PeerResponsive {
-		h.checkPath(*listRelays, answeringRelay)
+	if tiers := h.relayTiers.Load(); tiers != nil && PeerState(h.state.Load()) == PeerResponsive {
+		h.checkPath(*tiers, answeringRelay)
 	} else if h.relay.Load() == nil {
 		// Without a relay for large packets, a route that carries small ones is the best.
 		if h.path.isBypassed.Store(false); ticks.relayQuiet >= paddedSearchTicks {
 			h.endPathCheck()
 		}
 	}
+	if !h.hasReceived.Load() && h.sampleChannels() && isPending && PeerState(h.state.Load()) == PeerResponsive {
+		return true // The peer has been sent nothing yet.
+	}
 	if h.hasReceived.Swap(false) {
 		*ticks = tickCounts{startedCount: startedCount}
+		h.isLinkSuspect.Store(false)
 		h.refusal.confirmedCount.Store(0)
 		return isPending || h.stopMonitoring()
 	}
@@ -262,27 +273,25 @@ func (t *HealthTable) drawProbe() bool {
 // sendProbes probes the peer directly. If it is not responsive, it also checks its relay, or looks for one.
 func (h *Health) sendProbes() {
 	if PeerState(h.state.Load()) > PeerRelayed && !h.table.drawProbe() {
-		if h.table.hasRelayedPeer && h.listRelays.Load() != nil && h.ticks.unused < idleTick && h.ticks.quiet%knownRelayTicks == firstProbeTick {
+		if h.table.hasRelayedPeer && h.mayNeedRelay() && h.relayTiers.Load() != nil && h.ticks.unused < idleTick && h.ticks.quiet%knownRelayTicks == firstProbeTick {
 			h.probeThrough(h.table.latestRelay)
 		}
 		return
 	}
-	// A second probe would wait behind the first. With hundreds of peers, such copies keep a slow link saturated.
 	if h.path.isBypassed.Load() {
 		h.sendPaddedProbe()
-	} else if h.isDirectProbeDue() && !h.isProbePending.Swap(true) {
-		h.ticks.directProbe = h.ticks.quiet
-		probeMethod.Send(h.table.getEndpoint(), h.peer, probeTimeout, &Empty{}, func(*Empty, error) { h.isProbePending.Store(false) })
+	} else if h.isDirectProbeDue() {
+		h.sendDirectProbe()
 	}
-	listRelays := h.listRelays.Load()
-	if listRelays == nil || h.ticks.unused >= idleTick || PeerState(h.state.Load()) == PeerResponsive {
+	tiers := h.relayTiers.Load()
+	if tiers == nil || h.ticks.unused >= idleTick || PeerState(h.state.Load()) == PeerResponsive {
 		return
 	}
 	if relay := h.relay.Load(); relay != nil {
 		h.probeThrough(*relay)
 		return
 	}
-	if h.postponeSearch() || h.ticks.quiet < h.ticks.nextSearch {
+	if !h.mayNeedRelay() || h.postponeSearch() || h.ticks.quiet < h.ticks.nextSearch {
 		return
 	}
 	h.ticks.searchInterval = min(max(2*h.ticks.searchInterval, ticksPerProbe), maxSearchTicks)
@@ -290,29 +299,27 @@ func (h *Health) sendProbes() {
 	if !h.table.drawProbe() {
 		return
 	}
-	h.searchRelays(*listRelays, h.ticks.searchInterval >= fallbackSearchTicks)
+	h.searchRelays(*tiers, h.ticks.searchRound, h.ticks.searchInterval >= allTiersSearchTicks)
+	h.ticks.searchRound++
 }
 
-// searchRelays is one round of the search for a relay.
-func (h *Health) searchRelays(listRelays func() []Peer, includesFallbacks bool) {
-	h.probeThroughSome(listRelays())
-	if listFallbacks := h.table.listFallbackRelays.Load(); listFallbacks != nil && includesFallbacks {
-		h.probeThroughSome((*listFallbacks)())
+func (h *Health) sendDirectProbe() {
+	channel, probe := h.selectProbeChannel(), h.newProbe(false)
+	if channel != nil {
+		probe.Lane = channel.GetLane()
+	}
+	// A second probe would wait behind the first. With hundreds of peers, such copies keep a slow link saturated.
+	if isPending := &h.isProbePending[probe.Lane]; !isPending.Swap(true) {
+		h.ticks.directProbe = h.ticks.quiet
+		probe.Done = func([]byte, *buffer.Buffer, error) { isPending.Store(false) }
+		h.sendOnChannel(channel, probe)
 	}
 }
 
-// probeThroughSome probes the peer through up to relayProbeCount of the responsive candidates.
-func (h *Health) probeThroughSome(candidates []Peer) {
-	relays := slices.DeleteFunc(candidates, func(relay Peer) bool {
-		known := (*h.table.peers.Load())[relay]
-		return known != nil && PeerState(known.state.Load()) != PeerResponsive
-	})
-	for range min(relayProbeCount, len(relays)) {
-		index := slices.Index(relays, h.table.latestRelay) // One fault usually cuts off several peers.
-		if index < 0 {
-			index = int(h.table.runtime.Random() % uint64(len(relays)))
-		}
-		h.probeThrough(relays[index])
-		relays[index], relays = relays[len(relays)-1], relays[:len(relays)-1]
+// newProbe returns a call that lacks only Done.
+func (h *Health) newProbe(isPadded bool) Call {
+	if isPadded {
+		return Call{Peer: h.peer, Method: paddedProbeMethod.id, Lane: paddedProbeMethod.lane, Timeout: probeTimeout, Message: &padding{}}
 	}
+	return Call{Peer: h.peer, Method: probeMethod.id, Lane: probeMethod.lane, Timeout: probeTimeout, Message: &Empty{}}
 }

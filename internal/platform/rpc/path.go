@@ -3,6 +3,8 @@ package rpc
 import (
 	"sync/atomic"
 	"time"
+
+	"tenure/internal/platform/buffer"
 )
 
 const (
@@ -45,7 +47,7 @@ type pathCheck struct {
 func (p *pathCheck) isFailing() bool { return p.failedCount.Load() >= failedPathProbeCount }
 
 // checkPath is the monitor's tick for a responsive peer with relays. answeringRelay may be nil.
-func (h *Health) checkPath(listRelays func() []Peer, answeringRelay *Peer) {
+func (h *Health) checkPath(tiers relayTiers, answeringRelay *Peer) {
 	path := &h.path
 	if path.isFailing() && answeringRelay != nil {
 		path.isBypassed.Store(true)
@@ -66,7 +68,8 @@ func (h *Health) checkPath(listRelays func() []Peer, answeringRelay *Peer) {
 	}
 	if !path.isProbePending.Load() && path.isRequested.Swap(false) {
 		if h.sendPaddedProbe(); path.isFailing() {
-			h.searchRelays(listRelays, path.failedCount.Load() > failedPathProbeCount)
+			round := max(0, int(path.failedCount.Load())-failedPathProbeCount)
+			h.searchRelays(tiers, round, round > 0)
 		}
 	}
 }
@@ -76,7 +79,8 @@ func (h *Health) sendPaddedProbe() {
 	if path.isProbePending.Swap(true) {
 		return
 	}
-	paddedProbeMethod.Send(h.table.getEndpoint(), h.peer, probeTimeout, &padding{}, func(_ *padding, err error) {
+	probe := h.newProbe(true)
+	probe.Done = func(_ []byte, _ *buffer.Buffer, err error) {
 		if err == nil {
 			h.endPathCheck()
 			h.RecordFrame()
@@ -85,7 +89,8 @@ func (h *Health) sendPaddedProbe() {
 			path.isRequested.Store(true)
 		}
 		path.isProbePending.Store(false)
-	})
+	}
+	h.sendProbe(probe)
 }
 
 func (h *Health) endPathCheck() {

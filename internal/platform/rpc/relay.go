@@ -21,13 +21,13 @@ func isProbe(method MethodID) bool {
 	return method == probeMethod.id || method == paddedProbeMethod.id || method == relayProbeID
 }
 
-// WithRelays returns an Endpoint whose calls survive a cut link. While a peer is not responsive, it is probed through
-// some of the processes that listRelays returns. Once one of them reaches it, the pending calls are sent again through
-// that relay, and so are new ones. So a request may execute more than once, and the first reply wins. A peer that is
-// paused or dead answers through no relay, and gets no copy. listRelays must not block, and must return a new slice.
-func (e Endpoint) WithRelays(listRelays func() []Peer) Endpoint {
+// WithRelays returns an Endpoint whose calls survive a cut link. While a peer is not responsive, it is probed through some
+// of the processes that tiers return, at first only through the earliest tiers. Once one of them reaches it, the pending calls are
+// sent again through that relay (see Health.TryFailover), and so are new ones. So a request may execute more than once, and the first reply wins.
+// A peer that is paused or dead answers through no relay, and gets no copy. Each of tiers must not block, and must return a new slice.
+func (e Endpoint) WithRelays(tiers ...func() []Peer) Endpoint {
 	checker, _ := e.Transport.(MessageChecker)
-	return Endpoint{Runtime: e.Runtime, Transport: &relayingTransport{Transport: e.Transport, listRelays: listRelays, checker: checker}}
+	return Endpoint{Runtime: e.Runtime, Transport: &relayingTransport{Transport: e.Transport, tiers: tiers, checker: checker}}
 }
 
 // MessageChecker is a Transport that inspects typed messages, as the simulator does. It gets those that WithRelays encodes before Send.
@@ -37,8 +37,8 @@ type MessageChecker interface {
 
 type relayingTransport struct {
 	Transport
-	listRelays func() []Peer
-	calls      sync.Pool
+	tiers relayTiers
+	calls sync.Pool
 	// checker may be nil.
 	checker MessageChecker
 }
@@ -46,8 +46,8 @@ type relayingTransport struct {
 // GetHealth implements Transport.
 func (t *relayingTransport) GetHealth(peer Peer) *Health {
 	health := t.Transport.GetHealth(peer)
-	if health.listRelays.Load() != &t.listRelays {
-		health.listRelays.Store(&t.listRelays)
+	if health.relayTiers.Load() != &t.tiers {
+		health.relayTiers.Store(&t.tiers)
 	}
 	return health
 }
@@ -105,8 +105,13 @@ func (c *routedCall) Notify() {
 	}
 	relay, remaining := c.health.relay.Load(), c.call.Timeout-(c.health.table.runtime.Now()-c.startTime)
 	isNewRoute := relay != c.latestRelay && (relay != nil || !c.isDirectPending && c.health.IsResponsive())
-	if isNewRoute && remaining > 0 {
+	switch {
+	case !isNewRoute || remaining <= 0:
+	case c.health.TryFailover():
 		c.sendCopy(relay, remaining)
+	default:
+		c.health.hasDeferredCopies.Store(true)
+		c.health.table.startMonitoring(c.health)
 	}
 }
 
@@ -157,20 +162,15 @@ func (c *routedCall) finishCopy(relay *Peer, message []byte, attachment *buffer.
 // probeThrough reports relay to the monitor if the peer answers through it.
 func (h *Health) probeThrough(relay Peer) {
 	isPadded := h.path.isFailing() || h.path.isBypassed.Load()
-	probe := Call{
-		Peer: h.peer, Method: probeMethod.id, Lane: probeMethod.lane, Timeout: probeTimeout, Message: &Empty{},
-		Done: func(_ []byte, _ *buffer.Buffer, err error) {
-			h.refusal.recordResult(err)
-			if err == nil && (PeerState(h.state.Load()) != PeerResponsive || h.path.isFailing()) {
-				h.answeringRelay.CompareAndSwap(nil, &relay)
-			}
-			if err == nil && isPadded && PeerState(h.state.Load()) == PeerRelayed {
-				h.path.failedCount.Store(0)
-			}
-		},
-	}
-	if isPadded {
-		probe.Method, probe.Lane, probe.Message = paddedProbeMethod.id, paddedProbeMethod.lane, &padding{}
+	probe := h.newProbe(isPadded)
+	probe.Done = func(_ []byte, _ *buffer.Buffer, err error) {
+		h.refusal.recordResult(err)
+		if err == nil && (PeerState(h.state.Load()) != PeerResponsive || h.path.isFailing()) {
+			h.answeringRelay.CompareAndSwap(nil, &relay)
+		}
+		if err == nil && isPadded && PeerState(h.state.Load()) == PeerRelayed {
+			h.path.failedCount.Store(0)
+		}
 	}
 	h.refusal.pendingCount.Add(1)
 	h.sendThrough(relay, probe)
@@ -182,7 +182,7 @@ func (h *Health) sendThrough(relay Peer, call Call) {
 	if isProbe(call.Method) {
 		method = relayProbeID
 	}
-	h.table.transport.Send(Call{
+	h.table.sendCall(Call{
 		Peer: relay, Method: method, Lane: call.Lane, Timeout: call.Timeout, Message: (*relayRequest)(&call), Attachment: call.Attachment,
 		Done: func(message []byte, attachment *buffer.Buffer, err error) {
 			if errors.Is(err, ErrRefused) { // Callers take ErrRefused as proof that call.Peer is not running.
@@ -212,7 +212,16 @@ func (t *HealthTable) forwardCall(message []byte, attachment *buffer.Buffer, res
 		responder.Respond((*encodedMessage)(&reply), attachment, err)
 		attachment.Release()
 	}
-	t.transport.Send(call)
+	t.sendCall(call)
+}
+
+// sendCall sends one hop of a relayed call.
+func (t *HealthTable) sendCall(call Call) {
+	if isProbe(call.Method) {
+		t.GetHealth(call.Peer).sendProbe(call)
+	} else {
+		t.transport.Send(call)
+	}
 }
 
 // encodedMessage is a message that is already encoded.

@@ -42,6 +42,9 @@ const (
 // IsUrgent reports whether both ends handle the lane's calls before other input, and exempt them from the limits that all connections share.
 func (l Lane) IsUrgent() bool { return l == LaneLiveness || l == LaneCommit }
 
+// IsBulk reports whether the lane carries large transfers.
+func (l Lane) IsBulk() bool { return l == LaneData || l == LaneBackground }
+
 // MethodID identifies a Method on the wire.
 type MethodID uint32
 

@@ -23,6 +23,8 @@ type Degradation struct {
 	// MessageCost is the time for which each message occupies a queue that all matching messages share, such as
 	// the CPU of Destination. A request also occupies it for ByteCost for each of its bytes.
 	MessageCost, ByteCost time.Duration
+	// ConnectionCost is the time for which the handshakes of a new connection occupy that queue, before its first request.
+	ConnectionCost time.Duration
 	// CountRequests, if set, returns the number of requests in the message of a call. Each then costs MessageCost.
 	CountRequests func(method rpc.MethodID, message []byte) int
 	// MaxPacketWait, if set, limits the wait in that queue for a message of up to maxPacketBytes, as the finite buffer of a link does.
@@ -68,6 +70,18 @@ func (s *Simulator) getTransmissionEnd(route link) (endTime time.Duration) {
 	return endTime
 }
 
+// getRoundTripDelay returns what degradations add to the acknowledgement of a packet on route. A kernel sends that without waiting for its process.
+func (s *Simulator) getRoundTripDelay(route link) (delay time.Duration) {
+	for _, d := range s.network.degradations {
+		for _, direction := range [...]link{route, {route.destination, route.source}} {
+			if d.matchesLink(direction) {
+				delay += d.Delay
+			}
+		}
+	}
+	return delay
+}
+
 // drawMessageDelay takes a nil request for any other message.
 func (s *Simulator) drawMessageDelay(source, destination string, request *callInFlight, byteCount int) (delay time.Duration) {
 	for _, d := range s.network.degradations {
@@ -77,6 +91,9 @@ func (s *Simulator) drawMessageDelay(source, destination string, request *callIn
 		cost := d.MessageCost + time.Duration(byteCount)*d.ByteCost
 		if request != nil && d.CountRequests != nil {
 			cost += time.Duration(d.CountRequests(request.call.Method, request.request)-1) * d.MessageCost
+		}
+		if request != nil && request.opensConnection {
+			cost += d.ConnectionCost
 		}
 		if d.queueEmptyAt = max(d.queueEmptyAt, s.Now()) + cost; d.BusyTime != nil {
 			*d.BusyTime += cost

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -40,6 +41,8 @@ type Message struct {
 	Destination string
 	Method      rpc.MethodID
 	Lane        rpc.Lane
+	// OpensConnection is set if Source has no connection to Destination on Lane.
+	OpensConnection bool
 }
 
 // SetRequestObserver registers a function that sees each request, so that a
@@ -134,7 +137,7 @@ func (c *callInFlight) scheduleProgress(endTime time.Duration) {
 			s.timers.remove(&c.timeout)
 			s.startTimer(&c.timeout, c.caller.convertToVirtual(c.call.Timeout))
 		}
-		c.health.RecordFrame()
+		c.channel.health.RecordFrame()
 		c.call.OnProgress()
 		c.scheduleProgress(endTime)
 	}}}, rpc.ProgressInterval)
@@ -148,7 +151,8 @@ type callInFlight struct {
 	// requestVersion and replyVersion are the cluster versions that their senders had activated.
 	requestVersion, replyVersion clusterversion.Version
 	timeout                      timer
-	health                       *rpc.Health
+	channel                      *channel
+	opensConnection              bool
 	// deadline is on the callee's clock. It counts from the request's arrival, since a real
 	// connection may not notice a delay in the network, so requests still execute arbitrarily late.
 	deadline time.Duration
@@ -169,14 +173,21 @@ func (p *Process) Handle(method rpc.MethodID, handler rpc.Handler) {
 }
 
 // Send implements rpc.Transport.
-func (p *Process) Send(call rpc.Call) {
-	s := p.simulator
+func (p *Process) Send(call rpc.Call) { p.getChannel(call.Peer, call.Lane).Send(call) }
+
+// Send implements rpc.Channel.
+func (c *channel) Send(call rpc.Call) { c.caller.sendOnChannel(c, call) }
+
+func (p *Process) sendOnChannel(used *channel, call rpc.Call) {
+	s, opensConnection := p.simulator, used.openConnection()
 	if s.network.observer != nil && !p.isCrashed {
-		s.network.observer(Message{Source: p, Destination: call.Peer.Address, Method: call.Method, Lane: call.Lane})
+		s.network.observer(Message{Source: p, Destination: call.Peer.Address, Method: call.Method, Lane: call.Lane, OpensConnection: opensConnection})
 	}
-	c := &callInFlight{caller: p, call: call, request: p.encodeMessage(call.Message), requestVersion: p.versions.GetActive(), health: p.GetHealth(call.Peer)}
+	c := &callInFlight{
+		caller: p, call: call, request: p.encodeMessage(call.Message), requestVersion: p.versions.GetActive(), channel: used, opensConnection: opensConnection,
+	}
 	c.call.Message = nil
-	c.health.RecordStart(call.Method, call.Lane)
+	c.channel.health.RecordStart(call.Method, call.Lane)
 	c.timeout.step = step{process: p, callback: func() { c.fail(rpc.ErrTimeout) }}
 	if call.Timeout != sched.Forever {
 		s.startTimer(&c.timeout, p.convertToVirtual(call.Timeout))
@@ -190,19 +201,26 @@ func (p *Process) Send(call rpc.Call) {
 	if route.destination != route.source && s.IsLinkBlocked(AnyCaller, route.destination) {
 		route.source = AnyCaller
 	}
-	s.transmit(c, route, len(c.request)+len(call.Attachment.GetBytes()), c.deliverRequest)
+	messageBytes := len(c.request) + len(call.Attachment.GetBytes())
+	s.transmit(c, route, messageBytes, c.deliverRequest)
+	used.recordRequest(route, messageBytes)
 }
 
 // ProbeHost implements rpc.Transport.
 func (p *Process) ProbeHost(peer rpc.Peer, timeout time.Duration, done func(isSilent bool)) {
-	s, delay := p.simulator, time.Duration(0)
-	callee := s.network.listeners[peer.Address]
-	isSilent := callee != nil && callee.isPowerLost ||
-		s.IsLinkBlocked(p.name, peer.Address) || s.IsLinkBlocked(AnyCaller, peer.Address) || s.IsLinkBlocked(peer.Address, p.name)
+	s, delay, isSilent := p.simulator, time.Duration(0), p.isHostSilent(peer)
 	if isSilent {
 		delay = p.convertToVirtual(timeout)
 	}
 	s.startTimer(&timer{step: step{process: p, callback: func() { done(isSilent) }}}, delay)
+}
+
+// isHostSilent reports whether the kernel at peer's address answers no packet of p.
+func (p *Process) isHostSilent(peer rpc.Peer) bool {
+	s := p.simulator
+	callee := s.network.listeners[peer.Address]
+	return callee != nil && callee.isPowerLost ||
+		s.IsLinkBlocked(p.name, peer.Address) || s.IsLinkBlocked(AnyCaller, peer.Address) || s.IsLinkBlocked(peer.Address, p.name)
 }
 
 func (c *callInFlight) deliverRequest() {
@@ -273,7 +291,7 @@ func (c *callInFlight) sendReply(reply []byte, attachment *buffer.Buffer, err er
 func (c *callInFlight) receiveReply(reply []byte, attachment *buffer.Buffer, err error) {
 	if c.replyVersion > c.caller.versions.GetActive() {
 		c.caller.activateVersion(c.replyVersion, func() { c.receiveReply(reply, attachment, err) }, c.fail)
-	} else if c.health.RecordFrame(); c.finish(nil) {
+	} else if c.channel.health.RecordFrame(); c.finish(nil) {
 		c.call.Done(reply, copyAttachment(attachment), err)
 		poisonMessage(reply)
 	}
@@ -299,6 +317,9 @@ func (c *callInFlight) transmitToCaller(messageBytes int, callback func()) {
 }
 
 func (c *callInFlight) fail(err error) {
+	if !c.isFinished && !errors.Is(err, rpc.ErrTimeout) {
+		c.channel.closesAt = 0
+	}
 	if c.finish(err) {
 		c.call.Done(nil, nil, err)
 	}
@@ -311,7 +332,7 @@ func (c *callInFlight) finish(err error) bool {
 	}
 	c.isFinished = true
 	c.caller.simulator.timers.remove(&c.timeout)
-	c.health.RecordEnd(c.call.Method, c.call.Lane, err)
+	c.channel.health.RecordEnd(c.call.Method, c.call.Lane, err)
 	return true
 }
 

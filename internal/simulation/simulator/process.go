@@ -36,6 +36,7 @@ type Process struct {
 
 	versions *clusterversion.Tracker
 	handlers map[rpc.MethodID]rpc.Handler
+	channels map[channelKey]*channel
 	// openRequests holds the received requests that have no response yet.
 	openRequests []*callInFlight
 }
@@ -55,7 +56,7 @@ func (s *Simulator) StartPeer(peer rpc.Peer) *Process {
 	}
 	process := &Process{
 		simulator: s, name: name, nodeName: peer.Name, id: uint64(len(s.processes)),
-		clockBaseTime: s.now, clockRate: 1, handlers: map[rpc.MethodID]rpc.Handler{},
+		clockBaseTime: s.now, clockRate: 1, handlers: map[rpc.MethodID]rpc.Handler{}, channels: map[channelKey]*channel{},
 	}
 	process.HealthTable = rpc.NewHealthTable(process, process)
 	process.SetVersionOptions(clusterversion.Options{Supported: clusterversion.GetSupported(), Active: clusterversion.Latest})

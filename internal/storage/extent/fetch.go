@@ -268,7 +268,7 @@ func (f *fetch) waitForRound() (*buffer.Buffer, []error) {
 		isReusable := f.pendingCount == 0 && !f.isLarge && f.gatePermit == nil
 		if records == nil && f.history.count < f.serverCount {
 			now, policy := f.reader.runtime.Now(), f.getRetryPolicy()
-			if decision := f.decideRetry(policy, getNoSuccess, now); decision.isDue && (!decision.isHedge || f.latest.calls[0].server.health.TryHedge()) {
+			if decision := f.decideRetry(policy, getNoSuccess, now); decision.isDue && f.takeRetryBudget(decision) {
 				f.callNextReplicaAndUnlock(now)
 				continue
 			}

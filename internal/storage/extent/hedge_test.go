@@ -62,3 +62,40 @@ func TestWriteTriesFewVolumesWhileAllServersAreSlow(t *testing.T) {
 		require.LessOrEqual(t, c.Client.GetStatistics().AppendCount, uint64(8), "from 50 ms, the waits double")
 	})
 }
+
+func TestFailoversStayWithinTheirBudgetWhileAllServersAreLate(t *testing.T) {
+	const readCount = 1000
+	extenttest.Run(t, 13, 3, func(c *extenttest.Cluster) {
+		addAllPairs(c)
+		c.Write(10)
+		for _, server := range c.Servers {
+			delayDisk(server, storagetest.OperationRead, func() time.Duration { return 2 * time.Second })
+		}
+		for range readCount {
+			c.Gateway.Go(func() { _, _ = c.Read(c.Bodies[0].Pieces, 0, 10) })
+		}
+		c.Sleep(time.Second)
+		require.InDelta(t, 256+readCount/10, c.Client.GetStatistics().ReadRetryCount, 60)
+	})
+}
+
+func TestRepeatOfALateAppendPrefersConnectedServers(t *testing.T) {
+	extenttest.Run(t, 13, 40, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		c.AddVolume(2, 3)
+		for range 20 {
+			c.Write(10)
+		}
+		for index := 4; index < len(c.Servers); index += 2 {
+			c.AddVolume(index, index+1)
+		}
+		for _, server := range c.Servers[4:] {
+			delayDisk(server, storagetest.OperationSync, func() time.Duration { return time.Second })
+		}
+		for range 5 {
+			before := c.Client.GetStatistics().AppendRetryCount
+			c.Write(10)
+			require.LessOrEqual(t, c.Client.GetStatistics().AppendRetryCount-before, uint64(1))
+		}
+	})
+}

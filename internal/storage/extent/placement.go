@@ -169,12 +169,32 @@ func (p *placer) preferShorterQueue(first *target, class clustermap.VolumeClass,
 	return first
 }
 
+// findConnectedTarget returns nil for the first attempt of u. Otherwise it returns a random healthy volume that needs no new connection, if there is one.
+func (p *placer) findConnectedTarget(u *upload, now time.Duration) *target {
+	targets, lane := p.targets[u.class], selectLane(u.recordCount)
+	if u.latestAppend == nil || len(targets) == 0 {
+		return nil
+	}
+	firstIndex := int(p.runtime.Random() >> 33)
+	for index := range targets {
+		candidate := targets[(firstIndex+index)%len(targets)]
+		if candidate != u.latestAppend.target && candidate.acceptsAppends(now) && candidate.getRank(now) == rankHealthy &&
+			!slices.ContainsFunc(candidate.servers, func(server *peer) bool { return !server.health.IsConnected(lane) }) {
+			return candidate
+		}
+	}
+	return nil
+}
+
 // placeUpload returns a new address for u, or a nil target if no volume is at least as healthy as worst.
 func (p *placer) placeUpload(u *upload, worst rank, now time.Duration) (*target, record.Address) {
 	p.updateTargets()
 	reserved := u.reservation
 	if reserved == nil {
-		selected := p.selectBatchTarget(u, worst, now)
+		selected := p.findConnectedTarget(u, now)
+		if selected == nil {
+			selected = p.selectBatchTarget(u, worst, now)
+		}
 		if selected == nil {
 			return nil, record.Address{}
 		}
@@ -183,7 +203,10 @@ func (p *placer) placeUpload(u *upload, worst rank, now time.Duration) (*target,
 	if p.canContinuePiece(u, now) {
 		return reserved.target, reserved.takeAddress(u)
 	}
-	selected := p.selectTarget(u.class, worst, now)
+	selected := p.findConnectedTarget(u, now)
+	if selected == nil {
+		selected = p.selectTarget(u.class, worst, now)
+	}
 	if selected == nil {
 		return nil, record.Address{}
 	}

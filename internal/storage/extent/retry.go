@@ -60,8 +60,8 @@ type retryDecision struct {
 	isDue bool
 	// worstRank is the worst rank that the destination of that attempt may have.
 	worstRank rank
-	// isHedge is set if the attempt needs the budget of rpc.Health.TryHedge.
-	isHedge bool
+	// isHedge is set if the attempt needs the budget of rpc.Health.TryHedge, and isFailover if it needs that of TryFailover.
+	isHedge, isFailover bool
 }
 
 // retryPolicy decides when a transfer makes another attempt. It has no state, and reads no clock.
@@ -97,7 +97,7 @@ func (p retryPolicy) decideRetry(history attemptHistory, calls []callObservation
 	case history.count > 2 && age < history.latestAt-history.firstAt:
 		return retryDecision{} // Three slow volumes suggest that all are slow. Each further one may need new connections, so the waits double.
 	case worst == diagnosisStalled:
-		return retryDecision{isDue: true, worstRank: rankFallback}
+		return retryDecision{isDue: true, worstRank: rankFallback, isFailover: true}
 	case age >= p.hedgeDelay:
 		return retryDecision{isDue: true, worstRank: rankHealthy, isHedge: true}
 	}

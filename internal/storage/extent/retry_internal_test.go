@@ -22,7 +22,7 @@ func TestRetryPolicy(t *testing.T) {
 	fast, late, failed := newCall(phaseSucceeded, millisecond), newCall(phaseSucceeded, 2*second), newCall(phaseFailed, 0)
 	silent, busy, fastInQueue := sent, sent, fast
 	silent.isReachable, busy.acknowledgedAt, fastInQueue.needsPermit = false, 5*second-millisecond, true
-	wait, failover := retryDecision{}, retryDecision{isDue: true, worstRank: rankFallback}
+	wait, failover := retryDecision{}, retryDecision{isDue: true, worstRank: rankFallback, isFailover: true}
 	anywhere := retryDecision{isDue: true, worstRank: rankFailing}
 	for name, test := range map[string]struct {
 		calls    []callObservation

@@ -99,6 +99,18 @@ func (t *transfer) decideRetry(policy retryPolicy, getLastSuccess func(*peer) (a
 	return policy.decideRetry(t.history, observations, now)
 }
 
+// takeRetryBudget reports whether the attempt that decision asks for may start. It requires t.mutex.
+func (t *transfer) takeRetryBudget(decision retryDecision) bool {
+	switch {
+	case decision.isHedge:
+		return t.latest.findPendingCall().server.health.TryHedge()
+	case decision.isFailover:
+		isCutOff := slices.ContainsFunc(t.latest.calls, func(made call) bool { return made.isPending() && made.server.health.IsCutOff() })
+		return isCutOff || t.latest.findPendingCall().server.health.TryFailover()
+	}
+	return true
+}
+
 // sendCalls must be called without transfer.mutex.
 func (a *attempt) sendCalls() {
 	for index := range a.calls {

@@ -255,8 +255,12 @@ func (a *appender) retryIfDue(u *upload, now time.Duration) func() {
 	if !decision.isDue {
 		return nil
 	}
-	if decision.isHedge && (a.placer.selectTarget(u.class, decision.worstRank, now) == nil || !u.latest.findPendingCall().server.health.TryHedge()) {
-		return nil
+	if decision.isHedge || decision.isFailover {
+		a.placer.updateTargets()
+		// A failover without a volume still asks for a newer map.
+		if hasTarget := a.placer.selectTarget(u.class, decision.worstRank, now) != nil; hasTarget && !u.takeRetryBudget(decision) || !hasTarget && decision.isHedge {
+			return nil
+		}
 	}
 	started := a.prepareAttempt(u, decision.worstRank, now)
 	return func() { a.sendAttempt(started) }

@@ -28,7 +28,7 @@ const (
 // errClockJump closes a connection, so that the next one measures the offset between the clocks again.
 var errClockJump = errors.New("the peer dropped a request before its deadline, so a clock has jumped")
 
-// peer is the sequence of connections from one loop to one node on one lane.
+// peer is the sequence of connections from one loop to one node on one lane. It implements rpc.Channel.
 type peer struct {
 	transport *Transport
 	loop      *eventloop.Loop
@@ -38,10 +38,10 @@ type peer struct {
 	current   atomic.Pointer[clientConnection]
 }
 
-// send queues call on the current connection, and starts one if there is none.
+// queueCall queues call on the current connection, and starts one if there is none.
 // A call waits out the redial delay instead of receiving an earlier error, so
 // rpc.ErrRefused always describes a dial that failed after the call started.
-func (p *peer) send(call *rpc.Call) error {
+func (p *peer) queueCall(call *rpc.Call) error {
 	for p.transport.ctx.Err() == nil {
 		connection := p.current.Load()
 		var redialTime time.Duration
@@ -82,6 +82,10 @@ type clientConnection struct {
 	// isTrackerRunning is set while trackProgress runs.
 	isTrackerRunning bool
 	replyCount       uint64
+	// isDialQueued is set while the dial waits for Transport.dialLimiter.
+	isDialQueued atomic.Bool
+	// monitorSample is the state at the latest TakeSample.
+	monitorSample progressSample
 }
 
 func newClientConnection(target *peer) *clientConnection {
@@ -123,7 +127,7 @@ func (c *clientConnection) startCall(call *rpc.Call) (open bool, err error) {
 		go c.trackProgress()
 	}
 	c.peer.health.RecordStart(call.Method, call.Lane)
-	if isBulkLane(call.Lane) && !c.isDetectorRunning {
+	if call.Lane.IsBulk() && !c.isDetectorRunning {
 		c.isDetectorRunning = true
 		go c.detectBlackHole()
 	}
@@ -188,7 +192,9 @@ func (c *clientConnection) dialPeer() (net.Conn, error) {
 	transport := c.transport
 	for attempt, timeout := 1, transport.options.DialTimeout; ; attempt, timeout = attempt+1, 2*timeout {
 		if !c.peer.lane.IsUrgent() {
+			c.isDialQueued.Store(true)
 			_ = transport.dialLimiter.Wait(transport.ctx) // If ctx is canceled, the dial fails.
+			c.isDialQueued.Store(false)
 		}
 		dialed, err := transport.dialOnce(c.peer.target.Address, timeout)
 		c.mutex.Lock()

@@ -23,6 +23,11 @@ type progressSample struct {
 	replyCount uint64
 }
 
+// isReceivingSince reports whether bytes have arrived since previous, and have completed no reply.
+func (s *progressSample) isReceivingSince(previous progressSample) bool {
+	return s.ReceivedBytes > previous.ReceivedBytes && s.replyCount == previous.replyCount
+}
+
 // trackProgress implements rpc.Call.OnProgress. It returns when no pending call has that set.
 func (c *clientConnection) trackProgress() {
 	var sample progressSample
@@ -51,7 +56,7 @@ func (c *clientConnection) pollProgress(sample *progressSample) (reports []func(
 		}
 	}
 	// Only a reply that takes a whole interval shows a slow link. Faster ones are no reason for another call's delay.
-	isReceiving := sample.ReceivedBytes > previous.ReceivedBytes && sample.replyCount == previous.replyCount
+	isReceiving := sample.isReceivingSince(previous)
 	isSending := sample.AcknowledgedBytes > previous.AcknowledgedBytes
 	queueEnd := sample.AcknowledgedBytes + sample.UnacknowledgedBytes + uint64(c.queuedBytes)
 	for index := range c.pending.slots {

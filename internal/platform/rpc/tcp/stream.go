@@ -19,8 +19,6 @@ const keepAliveIdleTime = 2 * time.Minute
 // kernel also applies it to a closed receive window, which a slow reader opens only in large steps.
 const bulkTimeoutFactor = 5
 
-func isBulkLane(lane rpc.Lane) bool { return lane == rpc.LaneData || lane == rpc.LaneBackground }
-
 // stream is an authenticated connection.
 type stream struct {
 	frameSource
@@ -69,7 +67,7 @@ func (q *sendQueue) configureLane(lane rpc.Lane) error {
 		if err := q.socket.SetUrgent(); err != nil {
 			return err
 		}
-	case isBulkLane(lane):
+	case lane.IsBulk():
 		timeout *= bulkTimeoutFactor
 	}
 	q.mutex.Lock()

@@ -192,14 +192,7 @@ func (t *Transport) Handle(method rpc.MethodID, handler rpc.Handler) {
 }
 
 // Send implements rpc.Transport.
-func (t *Transport) Send(call rpc.Call) {
-	if err := t.getPeer(call.Peer, call.Lane).send(&call); err != nil {
-		if errors.Is(err, rpc.ErrOverloaded) {
-			t.counters.overloadedCalls.Add(1)
-		}
-		go call.Done(nil, nil, err)
-	}
-}
+func (t *Transport) Send(call rpc.Call) { t.getPeer(call.Peer, call.Lane).Send(call) }
 
 // getPeer returns the peer of the caller's loop, so that the reply arrives on the thread that waits for it.
 // All loops share the peer of rpc.LaneBatched, so that their calls share its writes.
@@ -218,6 +211,7 @@ func (t *Transport) getPeer(target rpc.Peer, lane rpc.Lane) *peer {
 		}
 		known = &peer{transport: t, loop: loop, target: target, lane: lane, health: t.GetHealth(target)}
 		table.lanes[lane][target] = known
+		known.health.AddChannel(known)
 	}
 	return known
 }
