@@ -93,7 +93,7 @@ func (r *repairer) planRound(ctx context.Context, index *volumeIndex, view stora
 		transitions = slices.Concat(r.discardAbandonedCopies(current, view, moves),
 			policy.planUnmergedVolumes(current, candidates, r.endpoint.Runtime.Random), removeDrainedServers(current, view))
 		r.resumed.forgetFinished(moves)
-		r.reservedHosts = policy.findReservedHosts(moves)
+		r.reservedHosts = policy.findReservedHosts(r.omitFinishedCopies(moves))
 		r.startCopies(ctx, current, view, policy.omitOversizedDrains(moves))
 		r.startRebalance(ctx, index, view)
 	}
@@ -113,6 +113,14 @@ func (r *repairer) planRound(ctx context.Context, index *volumeIndex, view stora
 		}
 	}
 	return transitions
+}
+
+// omitFinishedCopies returns moves without those that only wait to be published. Their targets' free space already lacks the copy.
+func (r *repairer) omitFinishedCopies(moves []pendingMove) []pendingMove {
+	return slices.DeleteFunc(slices.Clone(moves), func(move pendingMove) bool {
+		job := r.jobs[move.volume.ID]
+		return job != nil && job.progress.Done
+	})
 }
 
 func (r *repairer) publishCopy(draft *clustermap.Draft, job *copyJob) {
