@@ -47,7 +47,7 @@ func (t *Transport) openStream(socket *eventloop.Connection, local side, expecte
 	if err == nil {
 		expected.offer = t.options.ClusterVersion.GetOffer()
 		expected.acceptOffer = func(peer clusterversion.Offer) error { return t.acceptOffer(socket, local, peer) }
-		err = authenticate(connection, t.options.Secret, local, expected)
+		err = classifyAlert(authenticate(connection, t.options.Secret, local, expected))
 	}
 	if err != nil {
 		if errors.Is(err, ErrRejected) {

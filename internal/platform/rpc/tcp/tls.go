@@ -44,6 +44,9 @@ func startTLS(socket drainableSocket, config *tls.Config, local side) (*tlsSessi
 		session.connection = tls.Client(session.socket, config)
 	}
 	if err := session.connection.Handshake(); err != nil {
+		if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext && local == sideServer {
+			_, _ = socket.Write(make([]byte, helloBytes)) // Without a hello to reject, the peer could not tell this from a node that stops.
+		}
 		return nil, classifyHandshakeError(err)
 	}
 	session.socket.isBatching = true
@@ -57,6 +60,14 @@ func classifyHandshakeError(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: TLS failed; both nodes need the same TLS settings and certificate authority: %w", ErrRejected, err)
+}
+
+// classifyAlert is for an error of the first exchange. Under TLS 1.3, a client learns only then that the server has refused its certificate.
+func classifyAlert(err error) error {
+	if failure, isOperationError := errors.AsType[*net.OpError](err); isOperationError && failure.Op == "remote error" {
+		return classifyHandshakeError(err)
+	}
+	return err
 }
 
 func (s *tlsSession) Read(data []byte) (int, error) {
