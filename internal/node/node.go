@@ -24,8 +24,8 @@ import (
 	"tenure/internal/platform/descriptors"
 )
 
-// stopTimeout limits the handover after SIGTERM. The systemd units allow more.
-const stopTimeout = 30 * time.Second
+// After SIGTERM, stopTimeout limits the handover, and exitTimeout that and all later steps. The manual promises an exit within 30 s.
+const stopTimeout, exitTimeout = 27 * time.Second, 28 * time.Second
 
 var errStopping = errors.New("the node is stopping")
 
@@ -131,6 +131,8 @@ func (p *process) stopService(running service, received os.Signal, signals <-cha
 	case err = <-stopped:
 	case <-signals:
 		err = errors.New("interrupted by a second signal")
+	case <-time.After(exitTimeout):
+		err = fmt.Errorf("it has not ended within %v", exitTimeout)
 	}
 	if err != nil {
 		p.Logger.Warn("the handover is incomplete, so other nodes recover as after a crash", "error", err)
