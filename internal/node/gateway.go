@@ -6,10 +6,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,10 +25,8 @@ import (
 )
 
 const (
-	writeProbeTimeout  = time.Second
-	writeProbeInterval = 50 * time.Millisecond
-	// baseDescriptorCount covers listeners, logs, and the connections of monitoring and administration.
-	baseDescriptorCount  = 64
+	writeProbeTimeout    = time.Second
+	writeProbeInterval   = 50 * time.Millisecond
 	minS3DescriptorCount = 64
 )
 
@@ -112,11 +108,10 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 
 // fitOpenFileLimit keeps S3 clients from using the descriptors that the connections to other nodes need.
 func (p *process) fitOpenFileLimit(options *s3.Options) error {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return fmt.Errorf("read the limit of open files: %w", err)
+	fileLimit, err := readOpenFileLimit()
+	if err != nil {
+		return err
 	}
-	fileLimit := int(min(limit.Cur, math.MaxInt32))
 	loopCount := getMaxLoopCount(p.self.Role)
 	// The eighth is for nodes that join later. Each event loop has four descriptors, and its own connections.
 	reservedCount := fileLimit/8 + baseDescriptorCount + 4*loopCount + min(fileLimit/2, loopCount*int(rpc.LaneCount)*len(p.settings.Nodes))

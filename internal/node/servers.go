@@ -55,6 +55,9 @@ type storageService struct {
 }
 
 func (p *process) startStorage(ctx context.Context) (service, error) {
+	if err := p.fitFileCache(&p.Options.Storage.MaxOpenFiles); err != nil {
+		return nil, err
+	}
 	disk, err := filedisk.Open(p.loops, p.startDiskQueue(), p.directory.ContentPath)
 	if err != nil {
 		return nil, err
@@ -95,6 +98,9 @@ type backendService struct{ server *replication.Server }
 func (p *process) startBackend(ctx context.Context, recovery *replication.Recovery) (service, error) {
 	storeOptions := diskstore.GetDefaultOptions()
 	storeOptions.MaxUsedBytes = p.self.DiskQuota.GetValue()
+	if err := p.fitFileCache(&storeOptions.MaxOpenFiles); err != nil {
+		return nil, err
+	}
 	store, err := diskstore.Open(p.directory.ContentPath, diskstore.Dependencies{Runtime: p.loops, Queue: p.startDiskQueue(), Logger: p.Logger}, storeOptions)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/diskio"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 )
@@ -99,6 +100,10 @@ func (c *fileCache) closeDetachedFiles(files ...*cachedFile) {
 func (c *fileCache) openFile(key fileKey, create bool) (file *cachedFile, err error) {
 	err = sched.RunInGoroutine(c.runtime, func() error {
 		opened, err := c.disk.OpenExtent(key.volume, key.extent, create)
+		if diskio.ClassifyError(err) == diskio.ClassTransient { // Connections may have taken the descriptors of this cache's share.
+			c.closeFiles(func(*cachedFile) bool { return true }, false)
+			opened, err = c.disk.OpenExtent(key.volume, key.extent, create)
+		}
 		if err != nil {
 			return err
 		}

@@ -35,6 +35,8 @@ type Options struct {
 	ReservedBytes int64
 	// MaxUsedBytes, if positive, limits the capacity.
 	MaxUsedBytes int64
+	// MaxOpenFiles limits the segments of all classes that stay open for reading.
+	MaxOpenFiles int
 	// UsageInterval is the period between measurements of disk space.
 	UsageInterval time.Duration
 	// MaintenanceInterval and RelocationAge are those of valuelog.Options.
@@ -45,7 +47,7 @@ type Options struct {
 func GetDefaultOptions() Options {
 	return Options{
 		MeasureDisk: measureDisk, MeasureAllocatableBytes: measureAllocatableBytes, ReservedBytes: 1 << 30, UsageInterval: 250 * time.Millisecond,
-		MaintenanceInterval: time.Second, RelocationAge: time.Minute,
+		MaintenanceInterval: time.Second, RelocationAge: time.Minute, MaxOpenFiles: 6144,
 	}
 }
 
@@ -98,7 +100,7 @@ func Open(directory string, dependencies Dependencies, options Options) (*Store,
 	err := sched.RunParallel(dependencies.Runtime, len(s.logs), len(s.logs), func(class int) (err error) {
 		settings := settingsByClass[class]
 		settings.log.MaintenanceInterval, settings.log.RelocationAge = options.MaintenanceInterval, options.RelocationAge
-		settings.log.GetRelocatableBytes = s.getRelocatableBytes
+		settings.log.GetRelocatableBytes, settings.log.MaxOpenReaders = s.getRelocatableBytes, options.MaxOpenFiles/len(s.logs)
 		path := filepath.Join(directory, valuesDirectoryName, settings.directoryName)
 		if err = os.MkdirAll(path, 0o700); err == nil {
 			s.logs[class], err = valuelog.Open(valuelog.NewDirectory(path, dependencies.Runtime, dependencies.Queue), dependencies.Runtime, s.space, settings.log)

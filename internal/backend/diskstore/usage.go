@@ -104,6 +104,10 @@ func (m *spaceMonitor) ReportNoSpace() {
 }
 
 func (m *spaceMonitor) ReportError(err error) {
+	if diskio.ClassifyError(err) == diskio.ClassTransient { // It says nothing about the disk.
+		m.logger.Warn("maintenance of the backend disk lacked a resource, and will be repeated", "error", err)
+		return
+	}
 	if previous := m.backgroundError.Load(); previous == nil || time.Since(previous.time) > logInterval {
 		m.logger.Error("maintenance of the backend disk failed", "error", err)
 		m.backgroundError.Store(&backgroundError{message: fmt.Sprintf("maintenance failed: %v", err), time: time.Now()})

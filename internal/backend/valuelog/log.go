@@ -31,6 +31,8 @@ type Options struct {
 	IsPrewritten bool
 	// MaxFreeSegments limits the unused segments that are kept for reuse.
 	MaxFreeSegments int
+	// MaxOpenReaders limits the segments that stay open for reading. The latest one and those in use may exceed it.
+	MaxOpenReaders int
 	// MaintenanceInterval is the period between attempts to reclaim space, and between retries of a write.
 	MaintenanceInterval time.Duration
 	// RelocationAge is how long a full segment's values get to be removed before they are moved. It also sets the rate of relocation.
@@ -96,6 +98,8 @@ type Log struct {
 	indexBytes int64
 	segments   map[uint64]*segment
 	free       []*segment
+	// opened holds the segments that have a reader, in the order of opening.
+	opened []*segment
 	// tail is the first segment that can receive more frames.
 	tail position
 	// nextSequence and lastChecksum go into the next frame. They change only with both locks held.

@@ -20,8 +20,6 @@ const (
 	garbageDivisor = 4
 	// minRelocationBytes is the least that one round of maintenance may copy, so that relocation ends in a finite time.
 	minRelocationBytes = 1 << 20
-	// maxOpenReaders is the number of segments that stay open for reading.
-	maxOpenReaders = 2048
 	// relocationRetryDelay gives a peer the time to repair an unreadable value.
 	relocationRetryDelay = time.Minute
 )
@@ -106,22 +104,17 @@ func (l *Log) isCheckpointDue() bool {
 func (l *Log) retireSegments() (err error) {
 	var retired []*segment
 	var idleFiles []io.Closer
-	openReaderCount := 0
 	l.mutex.Lock()
 	for number, candidate := range l.segments {
 		if number < l.tail.segment && candidate.writer != nil {
 			idleFiles, candidate.writer = append(idleFiles, candidate.writer), nil
-		}
-		if candidate.reader != nil {
-			if openReaderCount++; openReaderCount > maxOpenReaders && candidate.readerCount.Load() == 0 {
-				idleFiles, candidate.reader = append(idleFiles, candidate.reader), nil
-			}
 		}
 		if number < l.checkpointSegment && candidate.liveBytes == 0 && candidate.readerCount.Load() == 0 {
 			retired, candidate.keys = append(retired, candidate), nil
 			delete(l.segments, number)
 		}
 	}
+	l.opened = slices.DeleteFunc(l.opened, func(kept *segment) bool { return l.segments[kept.number] != kept })
 	l.mutex.Unlock()
 	for _, file := range idleFiles {
 		err = errors.Join(err, file.Close())

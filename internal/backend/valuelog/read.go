@@ -2,6 +2,7 @@ package valuelog
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -100,7 +101,7 @@ func (l *Log) pinValue(key []byte) (location, *segment, error) {
 	return source, holder, nil
 }
 
-// getReader returns the Reader of a pinned segment. A file is opened by its first read, so that their number is not limited by descriptors.
+// getReader returns the Reader of a pinned segment.
 func (l *Log) getReader(holder *segment, isCachedOnly bool) (Reader, error) {
 	l.mutex.Lock()
 	reader := holder.reader
@@ -116,12 +117,29 @@ func (l *Log) getReader(holder *segment, isCachedOnly bool) (Reader, error) {
 	}
 	l.mutex.Lock()
 	if holder.reader == nil {
-		holder.reader = opened
+		holder.reader, l.opened, opened = opened, append(l.opened, holder), nil
 	}
 	reader = holder.reader
+	unused := l.takeExcessReaders()
 	l.mutex.Unlock()
-	if reader != opened {
-		_ = opened.Close()
+	if opened != nil {
+		unused = append(unused, opened)
+	}
+	for _, closed := range unused {
+		_ = closed.Close()
 	}
 	return reader, nil
+}
+
+// takeExcessReaders requires l.mutex. It detaches the oldest unused readers beyond Options.MaxOpenReaders, which the caller closes.
+func (l *Log) takeExcessReaders() (excess []Reader) {
+	excessCount := len(l.opened) - l.options.MaxOpenReaders
+	l.opened = slices.DeleteFunc(l.opened, func(oldest *segment) bool {
+		if len(excess) >= excessCount || oldest.readerCount.Load() > 0 {
+			return false
+		}
+		excess, oldest.reader = append(excess, oldest.reader), nil
+		return true
+	})
+	return excess
 }

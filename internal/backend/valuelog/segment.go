@@ -22,7 +22,7 @@ const (
 // segment is one use of a file. Numbers start at 1, and a reused file gets a new one.
 type segment struct {
 	number uint64
-	// reader is nil until the first read. It is closed only while readerCount is 0.
+	// reader is opened by a read. It is closed only while readerCount is 0.
 	reader Reader
 	// writer is nil from some time after the segment's last frame.
 	writer      Writer
