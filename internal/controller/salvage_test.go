@@ -80,7 +80,7 @@ func (c *cluster) acceptLossOn(values []backendValue, size shape) {
 	for _, stored := range values {
 		require.NoError(c.t, store.Put(stored.partition, stored.key, stored.value))
 	}
-	require.NoError(c.t, mapstore.CommitLoss(c.observer, store, abandoned, holders))
+	require.NoError(c.t, mapstore.CommitLoss(c.observer, store, &mapstore.Recovery{Abandoned: abandoned}, holders))
 	c.startProcesses(size)
 	c.waitUntilReopened(size.metadataCount)
 }
@@ -192,7 +192,7 @@ func TestRunningOwnerOpensItsShardsAgainAfterAnAcceptedLoss(t *testing.T) {
 	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		c.writeObjects(40)
-		require.NoError(t, mapstore.CommitLoss(c.observer, c.backend.Connect(c.observer), c.getMap().GetPosition(), nil))
+		require.NoError(t, mapstore.CommitLoss(c.observer, c.backend.Connect(c.observer), &mapstore.Recovery{Abandoned: c.getMap().GetPosition()}, nil))
 		c.waitUntilReopened(getDefaultShape().metadataCount)
 		require.Equal(t, c.written, c.listPresentKeys())
 	})
@@ -244,7 +244,7 @@ func TestRetiredLogIsKeptWhileAShardIsClosed(t *testing.T) {
 		require.NoError(t, store.Put(backend.Partition{Class: backend.ClassControl, Name: "retired"}, retiredLog.String(), nil))
 		c.restartMetadataServers(size)
 		c.Sleep(2 * flushDelay)
-		require.NoError(t, mapstore.CommitLoss(c.observer, store, c.getMap().GetPosition(), nil))
+		require.NoError(t, mapstore.CommitLoss(c.observer, store, &mapstore.Recovery{Abandoned: c.getMap().GetPosition()}, nil))
 		c.stopAndCopyBackend()
 		c.storage["storage-0"].Crash()
 		c.storage["storage-1"].Crash()

@@ -1,4 +1,4 @@
-# Bug 1436: after a recovery, `fsck` counts the objects of moved volumes as lost (open)
+# Bug 1436: after a recovery, `fsck` counts the objects of moved volumes as lost
 
 **Found by** an independent model, on processes of c647f681.
 
@@ -6,4 +6,6 @@ The backend snapshots preceded a drain, so the recovered map listed emptied serv
 
 **Cause.** An emptied replica reports that it has caught up, and no problem of the status uses `HandoverCount`. `fsck` asks only the listed replicas, and waits for handovers only with `--delete-lost`. See also bug 1439.
 
-**Test.** `TestFsckAfterARecoveryCountsNoMovedPieceAsLost` is expected to fail.
+**Fix.** That of [bug 1439](bug-1439-moved-volumes-are-marked-as-lost.md): the map lists the holders, so the objects are served at once. Reporting the handovers in the status and in fsck lost, since the objects would stay unavailable for hours.
+
+**Test.** `TestFsckAfterARecoveryCountsNoMovedPieceAsLost`. It no longer waits for a handover, since none happens.

@@ -1,4 +1,4 @@
-# Bug 1437: a recovered cluster waits for storage servers that were removed (open)
+# Bug 1437: a recovered cluster waits for storage servers that were removed
 
 **Found by** an independent model, on processes of c647f681.
 
@@ -6,4 +6,8 @@ The backend snapshots preceded the drain and removal of most storage servers. Af
 
 **Cause.** `Draft.AcceptLoss` keeps the old map's storage servers as witnesses and as replicas, and `Draft.AdoptVolumes` skips the volumes that this map already lists.
 
-**Test.** `TestRecoveryWaitsForNoRemovedStorageServer` is expected to fail.
+**Fix.** As for [bug 1439](bug-1439-moved-volumes-are-marked-as-lost.md), the map lists the holders. It also declares lost each storage server that the configuration lacks, which is then no witness. No plan admits the disk of such a server, so nothing more is given up. Dropping it from the map lost, since collected volumes still refer to it.
+
+**Cost.** It needs cluster version 13. Volumes that were collected before the removal are reported as lost until collection removes them.
+
+**Test.** `TestRecoveryWaitsForNoRemovedStorageServer`, which now reads the moved object.

@@ -1,10 +1,8 @@
 package identity
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +11,6 @@ import (
 	"tenure/internal/cli/localcluster/clustertest"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/tools/s3client"
 )
 
@@ -57,21 +54,13 @@ func TestFsckAfterARecoveryCountsNoMovedPieceAsLost(t *testing.T) {
 	f.recoverStopped()
 	f.startStopped()
 	f.waitUntilReady(f.GetProcesses(config.RoleGateway)[0])
-	f.WaitForState("a holder reports its handovers", func() (bool, any) {
-		storage := f.GetAdminClient().ReadProgress().FindNode("storage-3").Storage
-		return storage != nil && storage.HandoverCount > 0, storage
-	})
 	var report admin.CheckReport
 	f.WaitForState("fsck completes, and the listed servers answer", func() (bool, any) {
 		var err error
 		report, err = f.GetAdminClient().CheckPointers(16, func(admin.CheckReport) {})
 		return err == nil && (report.LostCount > 0 || report.UnreachableCount == 0), err
 	})
-	var violation error
-	if report.LostCount > 0 {
-		violation = fmt.Errorf("fsck has lost_count=%d, although running servers hold two copies of every piece", report.LostCount)
-	}
-	knownissue.Check(t, 1436, violation)
+	require.Zero(t, report.LostCount)
 }
 
 func TestRecoveryWaitsForNoRemovedStorageServer(t *testing.T) {
@@ -80,18 +69,21 @@ func TestRecoveryWaitsForNoRemovedStorageServer(t *testing.T) {
 	f.Config.Nodes = slices.DeleteFunc(f.Config.Nodes, func(node config.Node) bool { return slices.Contains(removedNames, node.Name) })
 	require.NoError(t, f.Config.Save(f.ConfigPath))
 	f.recoverStopped()
-	for _, process := range f.Processes {
-		if !slices.Contains(removedNames, process.Name) {
-			require.NoError(t, process.Start())
-		}
-	}
-	var violation error
-	f.WaitForState("a controller is elected, or the metadata server waits for the removed servers", func() (bool, any) {
-		status := f.GetAdminClient().ReadProgress()
-		if detail := status.FindNode("metadata-1").Detail; strings.Contains(detail, "tenure witness waive "+strings.Join(removedNames, " ")+"'") {
-			violation = fmt.Errorf("metadata-1 is %s", detail)
-		}
-		return violation != nil || status.Controller != "", status.Problems
+	f.startAllExcept(f.GetProcesses(config.RoleStorage)[:2]...)
+	f.waitUntilReady(f.GetProcesses(config.RoleGateway)[0])
+	f.WaitForState("the moved object is served", func() (bool, any) {
+		status := f.sendRequest(s3client.Request{Method: http.MethodGet, Key: "sized"}).Status
+		return status == http.StatusOK, status
 	})
-	knownissue.Check(t, 1437, violation)
+}
+
+func TestRecoveryWaitsForNoAbsentWitness(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 3})
+	f.recoverStopped("--absent", "storage-2,storage-3")
+	f.startAllExcept(f.GetProcesses(config.RoleStorage)[1:]...)
+	f.WaitForState("a controller is elected", func() (bool, any) {
+		status := f.GetAdminClient().ReadProgress()
+		return status.Controller != "", status.Problems
+	})
 }

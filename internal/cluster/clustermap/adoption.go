@@ -3,11 +3,60 @@ package clustermap
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 )
 
+// AbsentBootID is the BootID of a storage server that a recovery has named absent. It has recorded nothing since, so it is no witness until it registers (R32).
+const AbsentBootID BootID = math.MaxUint64
+
 // VolumeHolders has, for each volume, the names of the storage servers whose disks have a replica of it.
 type VolumeHolders map[VolumeID][]string
+
+// AdoptStorageServers lists the remaining servers that joined in an abandoned history (R32). It declares lost
+// those that are neither remaining nor in absentNames: they were removed in that history, and no recovery admits their disks.
+func (d *Draft) AdoptStorageServers(remaining []StorageServer, absentNames []string) {
+	for _, listed := range d.base.StorageServers {
+		if slices.Contains(absentNames, listed.Name) {
+			listed.BootID = AbsentBootID
+			d.putStorageServer(listed)
+		} else if !slices.ContainsFunc(remaining, func(server StorageServer) bool { return server.Name == listed.Name }) {
+			d.DeclareLost(listed.Name)
+		}
+	}
+	for _, server := range remaining {
+		if d.FindStorageServer(server.Name) == nil {
+			d.RegisterStorageServer(server, 0)
+		}
+	}
+}
+
+// AdoptMovedReplicas lists the servers to which an abandoned history has moved replicas, instead of those that lack them (R32).
+// Otherwise the emptied replicas would count as complete. remainingNames has the servers that holders covers.
+func (d *Draft) AdoptMovedReplicas(holders VolumeHolders, remainingNames []string) {
+	for volume := range d.base.Volumes.IterateVolumes() {
+		var substitutes []StorageServer
+		for _, name := range holders[volume.ID] {
+			if server := d.FindStorageServer(name); server != nil && !volume.RefersTo(name) {
+				substitutes = append(substitutes, *server)
+			}
+		}
+		if len(substitutes) == 0 {
+			continue
+		}
+		changed, hasListedHolder := *d.FindVolume(volume.ID), slices.ContainsFunc(holders[volume.ID], volume.RefersTo)
+		changed.Replicas = slices.Clone(volume.Replicas)
+		for index, replica := range volume.Replicas {
+			// Beside a listed holder, a substitute may be the partial copy of a repair, and an absent disk may have the only complete one.
+			isAbsent := !slices.Contains(remainingNames, replica.Server) && !d.FindStorageServer(replica.Server).Lost
+			if len(substitutes) > 0 && !slices.Contains(holders[volume.ID], replica.Server) && (!isAbsent || !hasListedHolder) {
+				changed.Replicas[index], substitutes = Replica{Server: substitutes[0].Name, Disk: substitutes[0].DiskID}, substitutes[1:]
+				changed.State = max(changed.State, VolumeSealed)
+			}
+		}
+		d.putVolume(changed)
+	}
+}
 
 // AdoptVolumes lists, as sealed, the volumes that an abandoned history has allocated (R32). What remains of the index may
 // point into them, even for old objects, which collection moves. Collection removes those into which nothing points.

@@ -1,24 +1,50 @@
 package clustermap_test
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"tenure/internal/cluster/clustermap"
-	"tenure/internal/platform/knownissue"
 )
 
 // Unless the map names a holder, the planner takes the emptied replicas for a collected volume while that holder is down.
 func TestAcceptedLossRecordsTheHoldersOfAMovedVolume(t *testing.T) {
-	const sealedID = 1
-	earlier, holderNames := newPlannedMap(), []string{"added-1", "added-2"}
-	recovered := changeMap(earlier, func(draft *clustermap.Draft) {
-		draft.AcceptLoss(earlier.GetPosition())
-		draft.AdoptVolumes(clustermap.VolumeHolders{sealedID: holderNames})
-	})
-	var violation error
-	if volume := recovered.FindVolume(sealedID); !volume.RefersTo(holderNames[0]) && !volume.RefersTo(holderNames[1]) {
-		violation = fmt.Errorf("volume %d lists %v, and refers to none of its holders %v", volume.ID, volume.ListServers(), holderNames)
+	const sealedID = 1 // Its replicas are on a and b.
+	for name, testCase := range map[string]struct{ holderNames, absentNames, removedNames, expectedNames []string }{
+		"unmoved":                 {holderNames: []string{"a", "b", "d"}, expectedNames: []string{"a", "b"}},
+		"collected":               {expectedNames: []string{"a", "b"}},
+		"one replica moved":       {holderNames: []string{"b", "d"}, expectedNames: []string{"d", "b"}},
+		"both replicas moved":     {holderNames: []string{"d", "e"}, expectedNames: []string{"d", "e"}},
+		"one holder is absent":    {holderNames: []string{"d"}, absentNames: []string{"e"}, expectedNames: []string{"d", "b"}},
+		"a repair was running":    {holderNames: []string{"b", "d"}, absentNames: []string{"a"}, expectedNames: []string{"a", "b"}},
+		"both listed are absent":  {holderNames: []string{"d", "e"}, absentNames: []string{"a", "b"}, expectedNames: []string{"d", "e"}},
+		"one listed was removed":  {holderNames: []string{"b", "d"}, removedNames: []string{"a"}, expectedNames: []string{"d", "b"}},
+		"both listed are removed": {holderNames: []string{"d", "e"}, removedNames: []string{"a", "b"}, expectedNames: []string{"d", "e"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var remaining []clustermap.StorageServer
+			var remainingNames []string
+			for index, name := range []string{"a", "b", "c", "d", "e"} {
+				if !slices.Contains(testCase.absentNames, name) && !slices.Contains(testCase.removedNames, name) {
+					remaining = append(remaining, clustermap.StorageServer{Node: clustermap.Node{Name: name, Host: name}, DiskID: clustermap.DiskID(index + 1)})
+					remainingNames = append(remainingNames, name)
+				}
+			}
+			earlier := newPlannedMap()
+			recovered := changeMap(earlier, func(draft *clustermap.Draft) {
+				draft.AcceptLoss(earlier.GetPosition())
+				draft.AdoptStorageServers(remaining, testCase.absentNames)
+				draft.AdoptMovedReplicas(clustermap.VolumeHolders{sealedID: testCase.holderNames}, remainingNames)
+			})
+			volume := recovered.FindVolume(sealedID)
+			require.Equal(t, testCase.expectedNames, volume.ListServers())
+			for _, server := range recovered.StorageServers {
+				require.Equal(t, volume.HasServer(server.Name), volume.IsAssignedTo(server.Name, server.DiskID), server.Name)
+				require.Equal(t, slices.Contains(testCase.removedNames, server.Name), server.Lost, server.Name)
+				require.Equal(t, slices.Contains(testCase.absentNames, server.Name), server.BootID == clustermap.AbsentBootID, server.Name)
+			}
+		})
 	}
-	knownissue.Check(t, 1439, violation)
 }

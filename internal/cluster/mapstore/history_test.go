@@ -54,7 +54,7 @@ func (h *history) getNewest() *clustermap.Map {
 }
 
 func (h *history) acceptLoss(t *testing.T, abandoned *clustermap.Map) {
-	require.NoError(t, CommitLoss(sched.NewSystem(), h.store, abandoned.GetPosition(), nil))
+	require.NoError(t, CommitLoss(sched.NewSystem(), h.store, &Recovery{Abandoned: abandoned.GetPosition()}, nil))
 	accepted, err := LoadMap(inlineRuntime{}, h.store, nil)
 	require.NoError(t, err)
 	require.Greater(t, accepted.Version, abandoned.Version)

@@ -16,19 +16,56 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Abandoned"
-	o = append(o, 0x82, 0xa9, 0x41, 0x62, 0x61, 0x6e, 0x64, 0x6f, 0x6e, 0x65, 0x64)
-	o, err = z.Abandoned.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Abandoned")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.StorageServers == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "StorageNames"
-	o = append(o, 0xac, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x4e, 0x61, 0x6d, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.StorageNames)))
-	for za0001 := range z.StorageNames {
-		o = msgp.AppendString(o, z.StorageNames[za0001])
+	if z.AbsentNames == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Abandoned"
+		o = append(o, 0xa9, 0x41, 0x62, 0x61, 0x6e, 0x64, 0x6f, 0x6e, 0x65, 0x64)
+		o, err = z.Abandoned.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Abandoned")
+			return
+		}
+		// string "StorageNames"
+		o = append(o, 0xac, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.StorageNames)))
+		for za0001 := range z.StorageNames {
+			o = msgp.AppendString(o, z.StorageNames[za0001])
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "StorageServers"
+			o = append(o, 0xae, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.StorageServers)))
+			for za0002 := range z.StorageServers {
+				o, err = z.StorageServers[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "StorageServers", za0002)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "AbsentNames"
+			o = append(o, 0xab, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AbsentNames)))
+			for za0003 := range z.AbsentNames {
+				o = msgp.AppendString(o, z.AbsentNames[za0003])
+			}
+		}
 	}
 	return
 }
@@ -80,6 +117,52 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "StorageServers":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StorageServers")
+				return
+			}
+			if zb0003 > 65536 {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.StorageServers) >= int(zb0003) {
+				z.StorageServers = (z.StorageServers)[:zb0003]
+			} else {
+				z.StorageServers = make([]clustermap.StorageServer, zb0003)
+			}
+			for za0002 := range z.StorageServers {
+				bts, err = z.StorageServers[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "StorageServers", za0002)
+					return
+				}
+			}
+		case "AbsentNames":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AbsentNames")
+				return
+			}
+			if zb0004 > 65536 {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.AbsentNames) >= int(zb0004) {
+				z.AbsentNames = (z.AbsentNames)[:zb0004]
+			} else {
+				z.AbsentNames = make([]string, zb0004)
+			}
+			for za0003 := range z.AbsentNames {
+				z.AbsentNames[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AbsentNames", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -97,6 +180,14 @@ func (z *Recovery) Msgsize() (s int) {
 	s = 1 + 10 + z.Abandoned.Msgsize() + 13 + msgp.ArrayHeaderSize
 	for za0001 := range z.StorageNames {
 		s += msgp.StringPrefixSize + len(z.StorageNames[za0001])
+	}
+	s += 15 + msgp.ArrayHeaderSize
+	for za0002 := range z.StorageServers {
+		s += z.StorageServers[za0002].Msgsize()
+	}
+	s += 12 + msgp.ArrayHeaderSize
+	for za0003 := range z.AbsentNames {
+		s += msgp.StringPrefixSize + len(z.AbsentNames[za0003])
 	}
 	return
 }

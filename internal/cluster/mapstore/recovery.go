@@ -53,9 +53,9 @@ func FindPendingRecovery(runtime sched.Runtime, store backend.Backend) (*Recover
 	return recovery, nil
 }
 
-// CommitLoss wins an election under a random candidate ID, and commits the map that gives up the history which has reached abandoned (R32).
+// CommitLoss wins an election under a random candidate ID, and commits the map that gives up the history which has reached recovery.Abandoned (R32).
 // If another candidate has proposed that map, it only publishes a successor.
-func CommitLoss(runtime sched.Runtime, store backend.Backend, abandoned clustermap.Position, holders clustermap.VolumeHolders) error {
+func CommitLoss(runtime sched.Runtime, store backend.Backend, recovery *Recovery, holders clustermap.VolumeHolders) error {
 	writer, err := Elect(runtime, store, clustermap.IncarnationID(max(1, runtime.Random())), nil)
 	if err != nil {
 		return err
@@ -63,8 +63,12 @@ func CommitLoss(runtime sched.Runtime, store backend.Backend, abandoned clusterm
 		return ErrNoMap
 	}
 	draft := clustermap.NewDraft(writer.GetBase())
-	if !writer.GetBase().HasAcceptedLoss(abandoned) {
-		draft.AcceptLoss(abandoned)
+	if !writer.GetBase().HasAcceptedLoss(recovery.Abandoned) {
+		draft.AcceptLoss(recovery.Abandoned)
+		if len(recovery.StorageServers) > 0 {
+			draft.AdoptStorageServers(recovery.StorageServers, recovery.AbsentNames)
+		}
+		draft.AdoptMovedReplicas(holders, recovery.StorageNames)
 		draft.AdoptVolumes(holders)
 	}
 	return writer.Commit(&draft.Map)

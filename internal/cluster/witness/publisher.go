@@ -48,12 +48,12 @@ func SpreadServers(candidates []*clustermap.StorageServer, count int) (chosen []
 	return chosen
 }
 
-// listCandidates omits the servers that are leaving, and those without volumes that have failed for minDowntime. Nobody has to bring those back.
+// listCandidates omits the servers that are leaving or absent since a recovery, and those without volumes that have failed for minDowntime. Nobody has to bring those back.
 func listCandidates(current *clustermap.Map, minDowntime time.Duration) (candidates []*clustermap.StorageServer) {
 	for index := range current.StorageServers {
 		listed := &current.StorageServers[index]
 		isReplaced := listed.Failed && listed.Downtime >= minDowntime && current.Volumes.CountReplicas(listed.Name) == 0
-		if !listed.Lost && !listed.Draining && !isReplaced {
+		if !listed.Lost && !listed.Draining && !isReplaced && listed.BootID != clustermap.AbsentBootID {
 			candidates = append(candidates, listed)
 		}
 	}

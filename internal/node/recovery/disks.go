@@ -30,6 +30,8 @@ type StorageDisk struct {
 	Name         string
 	Position     clustermap.Position
 	Observations []backendrpc.Observation
+	// Server has the Node and the DiskID. It is nil while a node of cluster version 12 may complete the recovery.
+	Server *clustermap.StorageServer `json:"-"`
 }
 
 // ReadBackendDisk describes store, which belongs to the stopped server with name.
@@ -56,6 +58,9 @@ func PlanDisks(backendDisks []*BackendDisk, storageDisks []*StorageDisk, absentN
 	}
 	for _, disk := range storageDisks {
 		record.StorageNames = append(record.StorageNames, disk.Name)
+		if disk.Server != nil {
+			record.StorageServers, record.AbsentNames = append(record.StorageServers, *disk.Server), absentNames
+		}
 		record.Abandoned.Version = max(record.Abandoned.Version, disk.Position.Version)
 		record.Abandoned.NextVolumeID = max(record.Abandoned.NextVolumeID, disk.Position.NextVolumeID)
 		record.Abandoned.NextBucketID = max(record.Abandoned.NextBucketID, disk.Position.NextBucketID)

@@ -19,6 +19,9 @@ import (
 	"tenure/internal/node/restore"
 )
 
+// serverListVersion is the cluster version from which a plan sets mapstore.Recovery.StorageServers (R45).
+const serverListVersion = 13
+
 // Report describes one stopped directory. At most one of Backend and Storage is set.
 type Report struct {
 	Description datadir.Description `json:"description"`
@@ -115,13 +118,23 @@ func NewPlan(settings *config.Config, reports []Report, absentNames []string) (*
 	}
 	var backendDisks []*BackendDisk
 	var storageDisks []*StorageDisk
+	isUpgraded := slices.ContainsFunc(directories.Directories, func(description datadir.Description) bool {
+		return description.FormatVersion >= datadir.GetFormat(serverListVersion)
+	})
 	for _, report := range reports {
 		switch {
 		case slices.Contains(absentNames, report.Description.Node):
 		case report.Backend != nil:
 			backendDisks = append(backendDisks, report.Backend)
 		case report.Storage != nil:
-			storageDisks = append(storageDisks, report.Storage)
+			disk := *report.Storage
+			if isUpgraded {
+				node := settings.Nodes[slices.IndexFunc(settings.Nodes, func(node config.Node) bool { return node.Name == disk.Name })]
+				disk.Server = &clustermap.StorageServer{
+					Node: clustermap.Node{Name: node.Name, Address: node.Address, Host: node.Host, Zone: node.Zone}, DiskID: report.Description.Disk.ID,
+				}
+			}
+			storageDisks = append(storageDisks, &disk)
 		}
 	}
 	plan := &Plan{Plan: *directories}

@@ -41,7 +41,7 @@ func CompleteRecovery(environment Environment) error {
 	holders, err := storagerpc.FindVolumeHolders(endpoint, storageServers)
 	if err == nil {
 		environment.Logger.Warn("giving up the writes that the backend disks lack; run 'tenure fsck' once the cluster serves")
-		err = mapstore.CommitLoss(endpoint.Runtime, environment.Backend, pending.Abandoned, holders)
+		err = mapstore.CommitLoss(endpoint.Runtime, environment.Backend, pending, holders)
 	}
 	if err != nil {
 		return fmt.Errorf("complete the recovery: %w", err)
