@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tenure/internal/node/config"
 	"tenure/internal/node/restore"
 )
 
@@ -26,9 +27,9 @@ A node removes the mark from its own directory when it starts.`,
 		Example: `  tenure backup mark 2030-01-31T02:00`,
 		Args:    requireArguments(1),
 	}
-	getConfigPath := addConfigPathFlag(command)
+	getSource := newConfigFlags(command, false).getSource
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return runOnHost(getConfigPath(), func(host *restore.Host) error {
+		return runOnHost(getSource(), func(host *restore.Host) error {
 			marked, err := host.MarkBackup(arguments[0])
 			for _, directory := range marked {
 				fmt.Fprintf(command.OutOrStdout(), "Marked %s (%s)\n", directory.Node.Name, directory.Path)
@@ -45,8 +46,8 @@ A node removes the mark from its own directory when it starts.`,
 const noDirectoryMessage = "This machine has no data directory of a storage or backend server."
 
 // runOnHost calls action while it holds the locks of this machine's data directories.
-func runOnHost(configPath string, action func(*restore.Host) error) error {
-	host, err := restore.OpenHost(configPath)
+func runOnHost(source config.Source, action func(*restore.Host) error) error {
+	host, err := restore.OpenHost(source)
 	if err != nil {
 		return explainConfigError(err)
 	}

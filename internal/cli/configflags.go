@@ -28,12 +28,6 @@ func getVariableName(flagName string) string {
 	return "TENURE_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
-// addConfigPathFlag adds --config to command and its subcommands, and returns a function that gets the selected path.
-func addConfigPathFlag(command *cobra.Command) (getPath func() string) {
-	getGivenPath := addOptionalConfigFlag(command)
-	return func() string { return cmp.Or(getGivenPath(), defaultDirectory) }
-}
-
 func addOptionalConfigFlag(command *cobra.Command) (getPath func() string) {
 	path := command.PersistentFlags().StringP("config", "c", "", "configuration file, or its directory (default $TENURE_CONFIG, or else "+defaultDirectory+")")
 	return func() string { return cmp.Or(*path, os.Getenv("TENURE_CONFIG")) }

@@ -46,22 +46,22 @@ directory that all of them share, or that you copy between the steps.`,
   tenure recover inspect /mnt/shared/recovery`,
 		Args: cobra.NoArgs,
 	}
-	getConfigPath, options := addConfigPathFlag(command), addRecoverFlags(command)
+	getSource, options := newConfigFlags(command, false).getSource, addRecoverFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return runOnHost(getConfigPath(), func(host *restore.Host) error {
+		return runOnHost(getSource(), func(host *restore.Host) error {
 			reports, err := recovery.InspectHost(host, options.absentNames)
 			if err != nil {
 				return err
 			}
 			return options.runConfirmed(command, host.Settings, reports, func(plan *recovery.Plan) error {
-				if err := savePlanForLateDisks(host.Settings, plan, getConfigPath(), command.OutOrStdout()); err != nil {
+				if err := savePlanForLateDisks(host.Settings, plan, getSource().Path, command.OutOrStdout()); err != nil {
 					return err
 				}
 				return applyRecoveryPlan(host, plan, command.OutOrStdout())
 			})
 		})
 	}
-	command.AddCommand(newRecoverInspectCommand(getConfigPath), newRecoverPlanCommand(getConfigPath), newRecoverApplyCommand(getConfigPath))
+	command.AddCommand(newRecoverInspectCommand(getSource), newRecoverPlanCommand(getSource), newRecoverApplyCommand(getSource))
 	return command
 }
 
@@ -77,12 +77,12 @@ func addRecoverFlags(command *cobra.Command) *recoverOptions {
 	return options
 }
 
-func newRecoverInspectCommand(getConfigPath func() string) *cobra.Command {
+func newRecoverInspectCommand(getSource func() config.Source) *cobra.Command {
 	command := &cobra.Command{Use: "inspect DIR", Short: "Describe this machine's data directories in DIR", Args: requireArguments(1)}
 	var absentNames []string
 	addAbsentFlag(command, &absentNames)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return runOnHost(getConfigPath(), func(host *restore.Host) error {
+		return runOnHost(getSource(), func(host *restore.Host) error {
 			reports, err := recovery.InspectHost(host, absentNames)
 			if err != nil {
 				return err
@@ -96,11 +96,11 @@ func newRecoverInspectCommand(getConfigPath func() string) *cobra.Command {
 	return command
 }
 
-func newRecoverPlanCommand(getConfigPath func() string) *cobra.Command {
+func newRecoverPlanCommand(getSource func() config.Source) *cobra.Command {
 	command := &cobra.Command{Use: "plan DIR", Short: "Print what would be lost, and write a confirmed plan into DIR", Args: requireArguments(1)}
 	options := addRecoverFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		settings, err := config.Load(getConfigPath())
+		settings, err := getSource().Load()
 		if err != nil {
 			return explainConfigError(err)
 		}
@@ -120,7 +120,7 @@ func newRecoverPlanCommand(getConfigPath func() string) *cobra.Command {
 	return command
 }
 
-func newRecoverApplyCommand(getConfigPath func() string) *cobra.Command {
+func newRecoverApplyCommand(getSource func() config.Source) *cobra.Command {
 	return &cobra.Command{
 		Use: "apply DIR", Short: "Apply the plan in DIR to this machine's data directories and configuration file", Args: requireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -130,7 +130,7 @@ func newRecoverApplyCommand(getConfigPath func() string) *cobra.Command {
 			} else if err != nil {
 				return err
 			}
-			return runOnHost(getConfigPath(), func(host *restore.Host) error { return applyRecoveryPlan(host, plan, command.OutOrStdout()) })
+			return runOnHost(getSource(), func(host *restore.Host) error { return applyRecoveryPlan(host, plan, command.OutOrStdout()) })
 		},
 	}
 }
@@ -203,6 +203,9 @@ func applyRecoveryPlan(host *restore.Host, plan *recovery.Plan, output io.Writer
 	for _, directory := range host.Directories {
 		if directory.Identity.ClusterID == plan.ClusterID {
 			fmt.Fprintf(output, "Recovered %s (%s)\n", directory.Node.Name, directory.Path)
+		} else if directory.Node.Role == config.RoleStorage {
+			fmt.Fprintf(output, "Omitted %s (%s): no recovery has continued its cluster %q. Keep it until 'tenure fsck' passes, and start the server on an empty directory.\n",
+				directory.Node.Name, directory.Path, directory.Description.ClusterID)
 		}
 	}
 	for _, node := range host.Settings.GetNodes(config.RoleBackend) {

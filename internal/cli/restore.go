@@ -49,7 +49,7 @@ directory that all of them share, or that you copy between the steps.`,
 		Args: cobra.NoArgs,
 	}
 	configFlags, options := newConfigFlags(command, false), addRestoreFlags(command)
-	getConfigPath := func() string { return cmp.Or(configFlags.getPath(), defaultDirectory) }
+	getSource := configFlags.getSource
 	from := addSourceFlags(command, clusterTimeUsage)
 	from.addDamageFlag()
 	for _, name := range []string{"absent", "unverified", "drill"} {
@@ -59,13 +59,13 @@ directory that all of them share, or that you copy between the steps.`,
 		if isFromArchive, err := from.isUsed(); err != nil {
 			return err
 		} else if isFromArchive {
-			settings, err := configFlags.getSource().Load()
+			settings, err := getSource().Load()
 			if err != nil {
 				return explainConfigError(err)
 			}
 			return restoreCluster(command.Context(), from, settings, command.OutOrStdout(), command.ErrOrStderr())
 		}
-		return runOnHost(getConfigPath(), func(host *restore.Host) error {
+		return runOnHost(getSource(), func(host *restore.Host) error {
 			plan, err := options.buildPlan(host.Settings, host.Describe(), command.OutOrStdout())
 			if err != nil {
 				return err
@@ -73,7 +73,7 @@ directory that all of them share, or that you copy between the steps.`,
 			return applyRestorePlan(host, plan, command.OutOrStdout())
 		})
 	}
-	command.AddCommand(newRestoreInspectCommand(getConfigPath), newRestorePlanCommand(getConfigPath), newRestoreApplyCommand(getConfigPath))
+	command.AddCommand(newRestoreInspectCommand(getSource), newRestorePlanCommand(getSource), newRestoreApplyCommand(getSource))
 	return command
 }
 
@@ -86,11 +86,11 @@ func addRestoreFlags(command *cobra.Command) *restoreOptions {
 	return options
 }
 
-func newRestoreInspectCommand(getConfigPath func() string) *cobra.Command {
+func newRestoreInspectCommand(getSource func() config.Source) *cobra.Command {
 	return &cobra.Command{
 		Use: "inspect DIR", Short: "Describe this machine's data directories in DIR", Args: requireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return runOnHost(getConfigPath(), func(host *restore.Host) error {
+			return runOnHost(getSource(), func(host *restore.Host) error {
 				descriptions := host.Describe()
 				if len(descriptions) == 0 {
 					fmt.Fprintln(command.OutOrStdout(), noDirectoryMessage)
@@ -102,11 +102,11 @@ func newRestoreInspectCommand(getConfigPath func() string) *cobra.Command {
 	}
 }
 
-func newRestorePlanCommand(getConfigPath func() string) *cobra.Command {
+func newRestorePlanCommand(getSource func() config.Source) *cobra.Command {
 	command := &cobra.Command{Use: "plan DIR", Short: "Check the descriptions in DIR, and write a plan with a new cluster.id there", Args: requireArguments(1)}
 	options := addRestoreFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		settings, err := config.Load(getConfigPath())
+		settings, err := getSource().Load()
 		if err != nil {
 			return explainConfigError(err)
 		}
@@ -128,7 +128,7 @@ func newRestorePlanCommand(getConfigPath func() string) *cobra.Command {
 	return command
 }
 
-func newRestoreApplyCommand(getConfigPath func() string) *cobra.Command {
+func newRestoreApplyCommand(getSource func() config.Source) *cobra.Command {
 	return &cobra.Command{
 		Use: "apply DIR", Short: "Give the cluster.id of the plan in DIR to this machine's data directories and configuration file", Args: requireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -138,7 +138,7 @@ func newRestoreApplyCommand(getConfigPath func() string) *cobra.Command {
 			} else if err != nil {
 				return err
 			}
-			return runOnHost(getConfigPath(), func(host *restore.Host) error { return applyRestorePlan(host, plan, command.OutOrStdout()) })
+			return runOnHost(getSource(), func(host *restore.Host) error { return applyRestorePlan(host, plan, command.OutOrStdout()) })
 		},
 	}
 }

@@ -1,4 +1,4 @@
-# Bug 1432: commands on stopped directories ignore `--secrets-directory` (open)
+# Bug 1432: commands on stopped directories ignore `--secrets-directory`
 
 **Found by** an independent model, on processes of c647f681.
 
@@ -6,4 +6,6 @@ A cluster ran with `TENURE_SECRETS_DIRECTORY`, and without secrets in its file. 
 
 **Cause.** `restore.OpenHost`, the `plan` commands and `config.PrepareClusterIDChange` load the configuration by its path, and not from a `config.Source`.
 
-**Test.** `TestCommandsOnStoppedDirectoriesReadTheSecretsDirectory` is expected to fail.
+**Fix.** These commands take the flag, and load a `config.Source`. The change of `cluster.id` only decodes the file, so it needs no secret.
+
+**Test.** `TestCommandsOnStoppedDirectoriesReadTheSecretsDirectory`.

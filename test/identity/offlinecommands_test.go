@@ -35,7 +35,7 @@ func TestCommandsOnStoppedDirectoriesReadTheSecretsDirectory(t *testing.T) {
 		return errors.New(string(output))
 	}
 	require.NoError(t, runCommand("secrets", "export", t.TempDir()))
-	knownissue.Check(t, 1432, errors.Join(
+	require.NoError(t, errors.Join(
 		runCommand("backup", "mark", "first"), runCommand("recover", "inspect", t.TempDir()), runCommand("restore", "inspect", t.TempDir()),
 	))
 }

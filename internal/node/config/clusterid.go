@@ -18,7 +18,8 @@ func PrepareClusterIDChange(path, clusterID string) (save func() error, err erro
 	if err != nil {
 		return nil, err
 	}
-	expected, err := Parse(path, document)
+	expected := getDefaults()
+	_, err = decodeDocument(path, document, expected)
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +32,8 @@ func PrepareClusterIDChange(path, clusterID string) (save func() error, err erro
 	for offset := range document {
 		if rest, isOccurrence := bytes.CutPrefix(document[offset:], []byte(previousID)); isOccurrence {
 			edited := slices.Concat(document[:offset], []byte(clusterID), rest)
-			if found, err := Parse(path, edited); err == nil && reflect.DeepEqual(found, expected) {
+			found := getDefaults()
+			if _, err := decodeDocument(path, edited, found); err == nil && reflect.DeepEqual(found, expected) {
 				return func() error {
 					if err := datadir.RewriteFile(path, edited); err != nil {
 						return fmt.Errorf("set cluster.id to %q in %s: %w; repeat this command, or edit the file", clusterID, path, err)

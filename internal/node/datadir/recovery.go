@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"tenure/internal/platform/envelope"
 )
@@ -14,7 +15,23 @@ const (
 	// recoveryFileName holds the plan of 'tenure recover' until the backend server has applied it.
 	recoveryFileName      = "recovery"
 	recoveryFormatVersion = 1
+	// recoveredIDsFileName holds a cluster ID, a space, and its Description.RecoveredIDs.
+	recoveredIDsFileName = recoveryFileName + "-ids"
 )
+
+// SaveRecoveredIDs stores the Description.RecoveredIDs that the directory has while it belongs to clusterID.
+func (s *Stopped) SaveRecoveredIDs(clusterID string, recoveredIDs []string) error {
+	return s.WriteFile(recoveredIDsFileName, []byte(clusterID+" "+strings.Join(recoveredIDs, " ")+"\n"))
+}
+
+// readRecoveredIDs returns "" if no recovery has given clusterID to the directory at path.
+func readRecoveredIDs(path, clusterID string) (string, error) {
+	line, err := readID(filepath.Join(path, recoveredIDsFileName))
+	if recoveredIDs, isCurrent := strings.CutPrefix(line, clusterID+" "); isCurrent {
+		return recoveredIDs, err
+	}
+	return "", err
+}
 
 // SaveRecovery stores encoded for Directory.LoadRecovery.
 func (s *Stopped) SaveRecovery(encoded []byte) error {

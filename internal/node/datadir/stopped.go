@@ -18,7 +18,7 @@ const stampFileName = "stamp.json"
 // ErrStampInterrupted means that a directory is between two cluster IDs.
 var ErrStampInterrupted = errors.New("a change of its cluster ID was interrupted; repeat the 'tenure restore' or 'tenure recover' command that began it")
 
-// Description is the state in which a directory was stopped or unpacked. Stamp does not change it, and the next start does. It is comparable.
+// Description is the state in which a directory was stopped or unpacked. Stamp changes only StampedClusterID, and the next start the rest. It is comparable.
 type Description struct {
 	Node          string        `json:"node"`
 	Role          string        `json:"role"`
@@ -31,6 +31,10 @@ type Description struct {
 	// LastWriteTime is in UTC, and is zero if the role has no files.
 	LastWriteTime time.Time `json:"last_write_time,omitzero"`
 	Instance      Instance  `json:"instance"`
+	// RecoveredIDs has the IDs, separated by spaces, from which ClusterID derives by recoveries alone.
+	RecoveredIDs string `json:"recovered_ids,omitempty"`
+	// StampedClusterID is set from a complete Stamp until the next start.
+	StampedClusterID string `json:"stamped_cluster_id,omitempty"`
 }
 
 // stamp precedes every change that Stamp makes. The change is complete once the identity has NewClusterID.
@@ -88,16 +92,19 @@ func (s *Stopped) readDescription() (err error) {
 	if found, err := readStamp(s.Path); err != nil {
 		return err
 	} else if found != nil {
-		s.Description = found.Original
+		if s.Description = found.Original; found.NewClusterID == s.Identity.ClusterID {
+			s.Description.StampedClusterID = found.NewClusterID
+		}
 		return nil
 	}
 	description := Description{Node: s.Identity.Node, Role: s.Identity.Role, ClusterID: s.Identity.ClusterID, FormatVersion: s.Identity.FormatVersion}
-	var errs [5]error
+	var errs [6]error
 	description.Disk, errs[0] = migrateDisk(s.ContentPath, s.Identity)
 	description.BackupID, errs[1] = ReadBackupID(s.Path)
 	description.IsCopy, errs[2] = IsCopy(s.Path)
 	description.LastWriteTime, errs[3] = readLastWriteTime(s.Path)
 	description.Instance, _, errs[4] = readInstance(s.Path)
+	description.RecoveredIDs, errs[5] = readRecoveredIDs(s.Path, s.Identity.ClusterID)
 	s.Description = description
 	return errors.Join(errs[:]...)
 }

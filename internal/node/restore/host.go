@@ -37,16 +37,16 @@ type Directory struct {
 type Host struct {
 	Settings    *config.Config
 	Directories []*Directory
-	configPath  string
+	source      config.Source
 }
 
-// OpenHost locks each data_dir of the configuration at configPath that exists on this machine. It fails if a node runs on one. The caller must call Close.
-func OpenHost(configPath string) (*Host, error) {
-	settings, err := config.Load(configPath)
+// OpenHost locks each data_dir of the configuration of source that exists on this machine. It fails if a node runs on one. The caller must call Close.
+func OpenHost(source config.Source) (*Host, error) {
+	settings, err := source.Load()
 	if err != nil {
 		return nil, err
 	}
-	host := &Host{Settings: settings, configPath: configPath}
+	host := &Host{Settings: settings, source: source}
 	var errs []error
 	for _, node := range settings.Nodes {
 		if err := host.openDirectory(node); err != nil {

@@ -60,10 +60,49 @@ func NewPlan(settings *config.Config, descriptions []datadir.Description, absent
 		return nil, fmt.Errorf("no data_dir with data was found for %s; mount or unpack those directories, and inspect them on their hosts. "+
 			"To continue without them, pass --absent %s", strings.Join(missingNames, ", "), strings.Join(slices.Concat(absentNames, missingNames), ","))
 	}
+	plan.resolveStamps()
 	if err := plan.checkOneCluster(settings); err != nil {
 		return nil, err
 	}
 	return plan, nil
+}
+
+// resolveStamps counts each stamped directory toward the cluster of its stamp if another has run there, and otherwise toward its original one.
+func (p *Plan) resolveStamps() {
+	found := slices.Clone(p.Directories)
+	for index, description := range found {
+		hasRun := func(other datadir.Description) bool { return other.ClusterID == description.StampedClusterID }
+		p.Directories[index] = resolveStamp(description, slices.ContainsFunc(found, hasRun))
+	}
+}
+
+// resolveStamp returns description without a StampedClusterID, which replaces its ClusterID if isAdopted.
+func resolveStamp(description datadir.Description, isAdopted bool) datadir.Description {
+	if isAdopted {
+		description.ClusterID, description.RecoveredIDs = description.StampedClusterID, ""
+	}
+	description.StampedClusterID = ""
+	return description
+}
+
+// findDescription returns the element of p.Directories that describes found.
+func (p *Plan) findDescription(found datadir.Description) (datadir.Description, bool) {
+	for _, isAdopted := range []bool{false, true} {
+		if resolved := resolveStamp(found, isAdopted); slices.Contains(p.Directories, resolved) {
+			return resolved, true
+		}
+	}
+	return resolveStamp(found, false), false
+}
+
+// listRecoveredIDs returns the cluster ID of p.Directories, and those from which it derives by recoveries.
+// Each recovery skips the volume IDs of its predecessors, so their storage disks may join, unlike those of a restored copy.
+func (p *Plan) listRecoveredIDs() (ids []string) {
+	for _, description := range p.Directories {
+		ids = append(append(ids, description.ClusterID), strings.Fields(description.RecoveredIDs)...)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 func checkServerNames(settings *config.Config, flag string, names []string) error {
@@ -133,7 +172,7 @@ func (h *Host) Apply(plan *Plan, prepare func(*Directory) error) (err error) {
 			included = append(included, directory)
 		}
 	}
-	saveConfiguration, configErr := config.PrepareClusterIDChange(h.configPath, plan.ClusterID)
+	saveConfiguration, configErr := config.PrepareClusterIDChange(h.source.Path, plan.ClusterID)
 	if err = errors.Join(err, configErr); err != nil {
 		return err
 	}
@@ -141,7 +180,13 @@ func (h *Host) Apply(plan *Plan, prepare func(*Directory) error) (err error) {
 		if directory.Description.ClusterID == plan.ClusterID { // It has run in the new cluster.
 			continue
 		}
+		directory.Description, _ = plan.findDescription(directory.Description)
 		err := directory.Stamp(plan.ClusterID, func() error {
+			if plan.IsRecovery && directory.Node.Role.IsStateful() {
+				if err := directory.SaveRecoveredIDs(plan.ClusterID, plan.listRecoveredIDs()); err != nil {
+					return err
+				}
+			}
 			if prepare == nil || !directory.Node.Role.IsStateful() {
 				return nil
 			}
@@ -157,13 +202,14 @@ func (h *Host) Apply(plan *Plan, prepare func(*Directory) error) (err error) {
 // includesDirectory returns an error for a directory that the plan neither describes nor lists as absent.
 func (p *Plan) includesDirectory(directory *Directory) (bool, error) {
 	found, first := directory.Description, p.Directories[0]
-	switch {
-	case found.ClusterID == p.ClusterID || slices.Contains(p.Directories, found):
+	switch _, isPlanned := p.findDescription(found); {
+	case found.ClusterID == p.ClusterID || isPlanned:
 		return true, nil
 	case !directory.Node.Role.IsStateful():
 		return getBaseID(found.ClusterID) == getBaseID(p.ClusterID), nil
 	case slices.Contains(p.AbsentNames, found.Node) && p.IsRecovery:
-		return (directory.Node.Role == config.RoleStorage || !found.Disk.Joined) && found.ClusterID == first.ClusterID, nil
+		isPredecessor := slices.ContainsFunc(p.listRecoveredIDs(), func(id string) bool { return id == found.ClusterID || id == found.StampedClusterID })
+		return (directory.Node.Role == config.RoleStorage || !found.Disk.Joined) && isPredecessor, nil
 	case slices.Contains(p.AbsentNames, found.Node): // It may have been unpacked after the plan was made.
 		isOneBackup := !slices.ContainsFunc(p.Directories, func(planned datadir.Description) bool { return planned.BackupID != found.BackupID })
 		return isOneBackup && found.BackupID != "" && found.ClusterID == first.ClusterID, nil

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/platform/knownissue"
+	"tenure/internal/node/datadir"
 )
 
 // applyRecovery stamps the directories as 'tenure recover' does, and returns the plan.
@@ -33,7 +33,23 @@ func TestAbsentStorageDiskIsAdmittedAfterASecondRecovery(t *testing.T) {
 	}
 	require.NoError(t, os.Rename(unmountedPath, mountedPath))
 	require.NoError(t, s.openHost().Apply(plan, nil))
-	knownissue.Check(t, 1430, s.runNode(lateName))
+	require.NoError(t, s.runNode(lateName))
+}
+
+// A restored copy allocates the same volume IDs as its original.
+func TestRecoveryAdmitsNoDiskFromBeforeARestore(t *testing.T) {
+	t.Parallel()
+	const lateName = "storage-3"
+	original := createSite(t)
+	original.requireAllNodesStart(original.applyRecovery().ClusterID)
+	original.markDirectories("first")
+	restored := original.copyAll()
+	plan := restored.requirePlan()
+	require.NoError(t, restored.openHost().Apply(plan, nil))
+	restored.requireAllNodesStart(plan.ClusterID)
+	original.copyTo(restored, lateName)
+	restored.applyRecovery(lateName)
+	require.ErrorIs(t, restored.runNode(lateName), datadir.ErrForeign)
 }
 
 func TestRecoveryIsRepeatedAfterOnlySomeNodesHaveStarted(t *testing.T) {
@@ -41,10 +57,16 @@ func TestRecoveryIsRepeatedAfterOnlySomeNodesHaveStarted(t *testing.T) {
 	s := createSite(t)
 	s.applyRecovery()
 	require.NoError(t, s.runNode("backend-1"))
+	s.applyRecovery()
+	s.requireAllNodesStart(s.applyRecovery().ClusterID) // The command may also be repeated before any further start.
+}
+
+func TestRecoveryRefusesABackendDiskThatHasMissedAnother(t *testing.T) {
+	t.Parallel()
+	s := createSite(t)
+	s.applyRecovery("backend-2")
+	require.NoError(t, s.runNode("backend-1"))
 	host := s.openHost()
-	_, err := NewPlan(host.Settings, host.Describe(), []string{"backend-2"})
-	if err != nil {
-		require.ErrorContains(t, err, "different cluster IDs")
-	}
-	knownissue.Check(t, 1431, err)
+	_, err := NewPlan(host.Settings, host.Describe(), nil)
+	require.ErrorContains(t, err, "different cluster IDs")
 }

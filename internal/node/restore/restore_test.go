@@ -71,7 +71,7 @@ func (s site) runNode(name string) error {
 }
 
 func (s site) openHost() *Host {
-	host, err := OpenHost(s.path)
+	host, err := OpenHost(config.Source{Path: s.path})
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { require.NoError(s.t, host.Close()) })
 	return host
