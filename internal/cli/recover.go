@@ -204,7 +204,8 @@ func applyRecoveryPlan(host *restore.Host, plan *recovery.Plan, output io.Writer
 		if directory.Identity.ClusterID == plan.ClusterID {
 			fmt.Fprintf(output, "Recovered %s (%s)\n", directory.Node.Name, directory.Path)
 		} else if directory.Node.Role == config.RoleStorage {
-			fmt.Fprintf(output, "Omitted %s (%s): no recovery has continued its cluster %q. Keep it until 'tenure fsck' passes, and start the server on an empty directory.\n",
+			fmt.Fprintf(output, "Omitted %s (%s): no recovery has continued its cluster %q. "+
+				"Keep it until 'tenure fsck' passes, and start the server on an empty directory.\n",
 				directory.Node.Name, directory.Path, directory.Description.ClusterID)
 		}
 	}

@@ -48,7 +48,8 @@ func SpreadServers(candidates []*clustermap.StorageServer, count int) (chosen []
 	return chosen
 }
 
-// listCandidates omits the servers that are leaving or absent since a recovery, and those without volumes that have failed for minDowntime. Nobody has to bring those back.
+// listCandidates omits the servers that are leaving or absent since a recovery, and those without volumes that have failed for minDowntime.
+// Nobody has to bring those back.
 func listCandidates(current *clustermap.Map, minDowntime time.Duration) (candidates []*clustermap.StorageServer) {
 	for index := range current.StorageServers {
 		listed := &current.StorageServers[index]
