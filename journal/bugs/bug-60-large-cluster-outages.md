@@ -27,6 +27,10 @@ No message changed, so processes of the previous release relay for these, and th
 | The longest request after a stall of 600 ms, if simulated servers pay for connections | 3.6 s | 0.6 s |
 | Dials to 12 storage servers with TLS, among 79 processes, once they share a core with a busy loop at nice 15 | 938 | 0 |
 | The longest request in that run | 7.3 s | 1.1 s |
+| The same at nice 17: dials, failed requests, and the longest request | 1,202, 11,225 and 20 s, with no recovery | 0, 0 and 2.4 s |
+| The longest write behind a link that drops all packets, in four variants; behind one that drops large packets | 0.64 s; 2.3 s | 0.69 s; 2.3 s |
+
+Each figure for processes is from one run on four cores. At nice 17, the old code had already opened its probes' connections before the trigger. With half of the nodes of each release, the last row was 0.78 s and 2.3 s.
 
 | Option that lost | Why |
 |---|---|
