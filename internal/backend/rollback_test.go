@@ -12,6 +12,7 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
+	"tenure/internal/platform/knownissue"
 )
 
 // The tests of this file concern a client that keeps running while backend disks are exchanged (R32).
@@ -327,6 +328,7 @@ func (c *testCluster) restartAllWithDisks(disks map[int]*localstore.MemoryDisk) 
 // Server 2 has restarted too, and has stored no commit that the snapshots lack. So it records the boots of the snapshots, which the current disks have then missed.
 func TestCurrentDisksCatchUpAfterAStartOnTwoSnapshots(t *testing.T) {
 	t.Parallel()
+	var readErr error
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		putKeys(t, c.client, logPartition, "old")
 		c.Sleep(time.Second)
@@ -339,11 +341,13 @@ func TestCurrentDisksCatchUpAfterAStartOnTwoSnapshots(t *testing.T) {
 		requireRefusal(t, c.client, logPartition, client.ErrRolledBack)
 		c.restartAllWithDisks(current)
 		c.Sleep(10 * time.Second)
+		_, _, readErr = c.client.Get(logPartition, "key", backend.GetOptions{})
 		require.Contains(t, c.getStatus(0).DescribeCatchUp(), "run 'tenure merge-disks'")
 		c.mergeDisks()
 		c.waitForCatchUp(time.Second)
 		requireKeys(t, c.client, logPartition, []string{"key", "old"})
 	})
+	t.Run("without a merge", func(t *testing.T) { knownissue.Check(t, 332, readErr) })
 }
 
 // Server 2 has recorded the second boots, but neither the write nor that they served one. The reader has no observations (R24).

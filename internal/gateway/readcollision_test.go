@@ -12,11 +12,7 @@ import (
 )
 
 func TestFailedReadDoesNotContinueInAnotherVersionWithTheSameETag(t *testing.T) {
-	// These texts have the same MD5.
-	const (
-		oldContent = "TEXTCOLLBYfGiJUETHQ4hAcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak"
-		newContent = "TEXTCOLLBYfGiJUETHQ4hEcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak"
-	)
+	const oldContent, newContent = firstCollidingContent, secondCollidingContent
 	var violation error
 	runFixture(t, func(f *fixture) {
 		f.requirePut(newPut("key", oldContent, "", unconditional))

@@ -1,4 +1,4 @@
-# Bug 274: an upgrade waits for dead storage servers that were repaired but not drained (ends by a waiver)
+# Bug 274: an upgrade waits for dead storage servers that were repaired but not drained (open)
 
 **Found by** an independent model, attacking the fixes of the witnesses.
 
@@ -30,3 +30,5 @@ Skipping the wait when no answering witness has a record would also skip it when
 
 **Resolution.** The refusal stays, for the reason above. The status and the log now name `tenure witness waive` with the silent servers, which ends the wait without accepting any loss: see [the waiver](../rollback-evidence.md#the-waiver).
 `TestWaiverStartsAClusterWithoutItsRepairedWitnesses` shows that on real processes, and the two earlier tests now require the advice and its effect.
+
+**Listed again.** The argument above excludes a safe mark, but its third row is beyond the fault model for later maps too, so it does not exclude every fix. The subtest "without a waiver" of `TestUpgradeNamesAWaiverOfRepairedStorageServers` is expected to fail.

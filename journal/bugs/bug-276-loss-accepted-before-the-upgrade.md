@@ -1,4 +1,4 @@
-# Bug 276: bug 273 survives an upgrade from `0afbe3f`
+# Bug 276: bug 273 survives an upgrade from `0afbe3f` (open)
 
 **Found by** an independent model, attacking the fix of bug 273. Only a loss that was accepted on commit `0afbe3f` causes it, since the earlier releases have no witnesses.
 
@@ -24,3 +24,5 @@ With that commit's binary, the repeated drain then succeeded in 3 of 3 runs. If 
 
 One `tenure recover`, before or after the refusal, ends it for good. Its layout has epochs above those of every stored observation, so none of them applies to any replica set again: see [explicit recovery](../explicit-recovery.md).
 `TestRecoveryEndsTheRefusalAfterALossThatFormat4Accepted` and `TestRecoveryAfterTheUpgradeCoversTheReplicaSetsThatFormat4Left` replace the two tests above.
+
+**Listed again.** The recovery needs an operator. The subtest "without a recovery" of the first of those tests is expected to fail. That test waits for the refusal, so a fix must replace the wait by a write.

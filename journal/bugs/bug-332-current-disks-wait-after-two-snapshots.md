@@ -1,4 +1,4 @@
-# Bug 332: current backend disks wait after a start on two snapshots
+# Bug 332: current backend disks wait after a start on two snapshots (open)
 
 **Found by** an independent model, testing the manual's remedies on real processes.
 
@@ -30,9 +30,11 @@ Only the witnesses know of those writes. A starting backend server cannot wait f
 
 **Workaround.** Start the waiting servers once with `--accept-loss`. The manual and the status now say so, and the test checks that it keeps every key.
 
-**Test.** `TestCurrentDisksCatchUpAfterAStartOnTwoSnapshots` in the simulator, which is expected to fail.
+**Test.** `TestCurrentDisksCatchUpAfterAStartOnTwoSnapshots` in the simulator.
 
 ## Remedy
 
 `tenure merge-disks` replaces the workaround, and the status names it. It raises no loss count, so clients still refuse the merged disks if a write is missing: see [explicit recovery](../explicit-recovery.md).
 The wait itself stays, because the failed attempt above shows that no backend server can tell this case from a rollback. The test now requires that advice, and every key after the merge.
+
+**Listed again.** The merge needs an operator, and the witnesses hold the evidence that the backend servers lack. The subtest "without a merge" is expected to fail.

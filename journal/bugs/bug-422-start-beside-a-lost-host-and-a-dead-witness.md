@@ -1,4 +1,4 @@
-# Bug 422: a lost host and one dead witness keep a metadata server from starting (ends by a waiver)
+# Bug 422: a lost host and one dead witness keep a metadata server from starting (open)
 
 **Found by** an independent model, testing the fix of bugs 335 and 336. `43cfe07` shows it too.
 
@@ -14,3 +14,5 @@
 
 **Resolution.** The refusal stays, for the reason above. The status and the log now name `tenure witness waive` with the silent servers: see [the waiver](../rollback-evidence.md#the-waiver).
 `TestWaiverStartsAClusterBesideALostHostAndOneDeadStorageServer` shows that on real processes.
+
+**Listed again.** A waiver needs an operator, so it is no fix. The subtest "without a waiver" of `TestStartBesideALostHostAndOneDeadStorageServer` is expected to fail.

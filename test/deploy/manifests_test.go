@@ -24,9 +24,12 @@ var helmPath = flag.String("helm", "", "the `path` of helm, which `make test-cha
 // manifest has the fields of the chart's objects that decide what runs.
 type manifest struct {
 	Kind     string
-	Metadata struct{ Name string }
-	Data     map[string]string
-	Spec     struct {
+	Metadata struct {
+		Name        string
+		Annotations map[string]string
+	}
+	Data map[string]string
+	Spec struct {
 		Replicas       *int
 		MaxUnavailable int `yaml:"maxUnavailable"`
 		// Selector has the labels of a Service, and "matchLabels" for other kinds.
@@ -39,6 +42,10 @@ type manifest struct {
 			TargetPort string `yaml:"targetPort"`
 		}
 		Template podTemplate
+
+		PodManagementPolicy string                `yaml:"podManagementPolicy"`
+		MinReadySeconds     int                   `yaml:"minReadySeconds"`
+		UpdateStrategy      struct{ Type string } `yaml:"updateStrategy"`
 	}
 }
 

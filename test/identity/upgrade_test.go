@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,7 @@ import (
 	"tenure/internal/node/config"
 	"tenure/internal/node/datadir"
 	"tenure/internal/platform/envelope"
+	"tenure/internal/platform/knownissue"
 )
 
 // editWitnessRecords applies edit to the record of each storage server. The servers must be stopped.
@@ -87,10 +89,20 @@ func TestRecoveryEndsTheRefusalAfterALossThatFormat4Accepted(t *testing.T) {
 	t.Parallel()
 	f := startAfterFormat4Loss(t)
 	f.drainFirstBackendServer()
-	f.waitForProblem(admin.KindNodeNotReady, "run 'tenure recover'")
+	var violation error
+	f.WaitForState("the status advises 'tenure recover'", func() (bool, any) {
+		problems := f.GetAdminClient().ReadStatus().Problems
+		for _, problem := range problems {
+			if problem.Kind == admin.KindNodeNotReady && strings.Contains(problem.Message, "run 'tenure recover'") {
+				violation = errors.New(problem.Message)
+			}
+		}
+		return violation != nil, problems
+	})
 	f.recoverAndStart()
 	f.createObjects()
 	f.requireObjects()
+	t.Run("without a recovery", func(t *testing.T) { knownissue.Check(t, 276, violation) })
 }
 
 func TestRecoveryAfterTheUpgradeCoversTheReplicaSetsThatFormat4Left(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/rollback"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/rpc"
 )
 
@@ -34,4 +35,5 @@ func TestStartBesideALostHostAndOneDeadStorageServer(t *testing.T) {
 	evidence := newWitnessLists(current, time.Hour).newEvidence(current)
 	addRecords(evidence, rollback.SourceStorage, []rpc.Peer{{Name: "c"}, {Name: "d"}, {Name: "f"}}, []*Record{{}, {}, {}})
 	requireWaiverEndsTheWait(t, current, evidence, "a", "e", "b")
+	t.Run("without a waiver", func(t *testing.T) { knownissue.Check(t, 422, checkQuorums(current, evidence)) })
 }

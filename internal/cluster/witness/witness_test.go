@@ -13,6 +13,7 @@ import (
 	backendclient "tenure/internal/backend/client"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/envelope"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/simulator"
 )
@@ -196,6 +197,7 @@ func TestRefusedDiskIsNoWitnessWhateverTheTermOfItsRecord(t *testing.T) {
 // The maps of earlier releases lack StorageServer.Failed, so a server that repair has replaced looks like a new, empty one.
 func TestUpgradeNamesAWaiverOfRepairedStorageServers(t *testing.T) {
 	t.Parallel()
+	var refusal error
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		upgraded := &clustermap.Map{}
 		for index, name := range []string{"storage-1", "storage-2", "storage-3", "storage-4", "storage-5", "storage-6"} {
@@ -206,7 +208,9 @@ func TestUpgradeNamesAWaiverOfRepairedStorageServers(t *testing.T) {
 		}
 		evidence := (&Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint()}).collectRecords(upgraded)
 		requireWaiverEndsTheWait(t, upgraded, evidence, "storage-1", "storage-2", "storage-3")
+		refusal = checkQuorums(upgraded, evidence)
 	}))
+	t.Run("without a waiver", func(t *testing.T) { knownissue.Check(t, 274, refusal) })
 }
 
 func TestFirstRequestAfterARestartKeepsOnlyARecordOfTheCurrentTerm(t *testing.T) {
