@@ -68,7 +68,8 @@ func TestRepeatedKillsOfBusyMetadataServersKeepP5(t *testing.T) {
 		for shard := range clustermap.ShardID(shardCount) {
 			require.Greater(t, succeededAt[shard], handoffs.startedAt[shard], "shard=%d has served no write since its last handoff", shard)
 		}
-		t.Logf("longest_wait=%v longest_outage=%v", longestWait, longestOutage)
+		t.Logf("longest_wait=%v longest_outage=%v longest_write=%v", longestWait, longestOutage, longestWrite)
+		require.Less(t, longestWrite, 13*time.Second, "a gateway holds a write for at most 12 s, through any number of handoffs")
 		require.LessOrEqual(t, max(longestWait, longestOutage), maxOutage)
 		var violation error
 		if longestWrite > maxOutage {

@@ -34,3 +34,6 @@ With the same load, faults, seed and limit, it now measures from the latest kill
 Before the fix, three of ten seeds failed, with 10.5 to 11.3 s. After it none did, with at most 9.1 s, and no shard lacked a successful write for over 5.4 s.
 
 **What remains.** Measured from its start, a write still waits up to 12 s through such a series. The limit for each handoff is less strict than that, so the test still reports the whole wait, and the bug stays open. The servers are also offered more than they can serve, so clients that repeat each refusal after 200 ms needed up to 36 s before the fix, while each shard served others.
+
+**The limit for each handoff does not hold either.** Of seeds 0 to 29, it failed in eight at c647f681 and in six at e8582a3d, with 10.1 to 12.2 s. That was not traced. So any change of protocol code can make the default seed fail.
+The whole wait exceeded 10 s in only 9 of the other 24 seeds, so the test cannot require that failure. It does require that no write is held for 13 s.

@@ -121,7 +121,7 @@ func TestRefusedInputNeverOvertakesOlderRegularInput(t *testing.T) {
 	if order := serveBacklog(t, classes); !slices.Equal(classes, order) {
 		violation = fmt.Errorf("order=%v, expected %v", order, classes)
 	}
-	knownissue.Report(t, 53, violation)
+	knownissue.Check(t, 53, violation)
 }
 
 func TestBacklogDelayFollowsTheClientsBehind(t *testing.T) {
