@@ -1,4 +1,4 @@
-# Bug 1400: a gateway without a backend quorum never takes the map from the controller (open)
+# Bug 1400: a gateway without a backend quorum never takes the map from the controller
 
 **Found by** an independent model at c647f681, in a history check on processes. It breaks P5.
 
@@ -13,6 +13,9 @@ That showed in 6 of 8 rounds. If the one working metadata server was an ordinary
 
 Storage servers use the same follower.
 
-**Fix, not tried.** Remember every source that has failed recently, and take the controller once all owners have. Keep the relay that last answered, and try the other members before a read fails.
+**Fix.** A follower avoids every source that has failed in the last five poll intervals, and takes the controller or a dedicated member once no other owner is left.
+A relayed read also goes to the member that executed the previous one. Sending each read to all members would multiply the backend's load by their number.
 
-**Test.** `TestFollowerGetsMapsWhileOnlyTheControllerReachesTheBackend` is expected to fail.
+**Cost.** While every owner fails, followers call the controller. Each returns to an owner within 5 s of that owner's recovery.
+
+**Test.** `TestFollowerGetsMapsWhileOnlyTheControllerReachesTheBackend`.

@@ -1,11 +1,11 @@
 package mapstore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,6 +17,9 @@ import (
 // followTimeout limits a call to the source, and a push.
 const followTimeout = 500 * time.Millisecond
 
+// failedSourcePollCount is the number of poll intervals for which a follower avoids a source that has failed.
+const failedSourcePollCount = 5
+
 // follower takes the maps of a gateway or storage server from one member, its source, in place of polls of the backend.
 // The source pushes each map. The follower calls it twice in each poll interval, which renews that subscription,
 // repairs a lost push, and tells it when the source has last read the backend.
@@ -24,9 +27,10 @@ type follower struct {
 	watcher  *Watcher
 	endpoint rpc.Endpoint
 	self     rpc.Peer
-	// Only runFollowing uses these. source is 0 if there is none, and failedSource is the previous one.
-	source, failedSource clustermap.IncarnationID
-	nextFallbackAt       time.Duration
+	// Only runFollowing uses these. source is 0 if there is none. avoidedUntil has the sources that have failed recently.
+	source         clustermap.IncarnationID
+	avoidedUntil   map[clustermap.IncarnationID]time.Duration
+	nextFallbackAt time.Duration
 }
 
 // NewFollowingWatcher returns the Watcher of the gateway or storage server self. It reads the backend only for its first
@@ -35,7 +39,7 @@ type follower struct {
 func NewFollowingWatcher(ctx context.Context, endpoint rpc.Endpoint, self rpc.Peer, store backend.Backend, options Options, logger *slog.Logger) *Watcher {
 	watcher := newWatcher(endpoint.Runtime, options, logger)
 	watcher.callerDemand = newRefreshDemand(endpoint.Runtime)
-	f := &follower{watcher: watcher, endpoint: endpoint, self: self}
+	f := &follower{watcher: watcher, endpoint: endpoint, self: self, avoidedUntil: map[clustermap.IncarnationID]time.Duration{}}
 	pushMaps.Handle(endpoint, func(update *mapUpdate) (*rpc.Empty, error) {
 		if watcher.GetMap() != nil && watcher.applyUpdate(update) != nil {
 			watcher.RequestRefresh()
@@ -67,7 +71,8 @@ func (f *follower) runFollowing(ctx context.Context) {
 		}
 		awaited := demand.takeDemand()
 		if f.callSource(current, awaited) != nil {
-			f.source, f.failedSource = 0, cmp.Or(f.source, f.failedSource)
+			f.avoidedUntil[f.source] = w.runtime.Now() + failedSourcePollCount*w.options.PollInterval
+			f.source = 0
 			f.requestBackendRead(awaited)
 		}
 		calledAt = w.runtime.Now()
@@ -118,7 +123,7 @@ func (f *follower) callSource(current *clustermap.Map, awaited clustermap.Versio
 	return nil
 }
 
-// selectSource keeps the source while it works. It spares the controller and the other dedicated members, unless no other is responsive.
+// selectSource keeps the source while it works. It spares the controller and the other dedicated members, unless every owner is unresponsive or has failed recently.
 func (f *follower) selectSource(current *clustermap.Map) *clustermap.Member {
 	isOwner := func(member *clustermap.Member) bool {
 		return member.Incarnation != current.Controller && !member.Dedicated
@@ -130,10 +135,14 @@ func (f *follower) selectSource(current *clustermap.Map) *clustermap.Member {
 	if f.source = 0; len(current.Members) == 0 {
 		return nil
 	}
+	now := f.watcher.runtime.Now()
+	maps.DeleteFunc(f.avoidedUntil, func(_ clustermap.IncarnationID, until time.Duration) bool { return until <= now })
+	hasNotFailed := func(member *clustermap.Member) bool { return f.avoidedUntil[member.Incarnation] == 0 }
 	first := int(f.watcher.runtime.Random() % uint64(len(current.Members)))
 	members := slices.Concat(current.Members[first:], current.Members[:first])
 	for _, isAccepted := range []func(*clustermap.Member) bool{
-		func(member *clustermap.Member) bool { return isOwner(member) && member.Incarnation != f.failedSource },
+		func(member *clustermap.Member) bool { return isOwner(member) && hasNotFailed(member) },
+		hasNotFailed,
 		isOwner,
 		func(*clustermap.Member) bool { return true },
 	} {

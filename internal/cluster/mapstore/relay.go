@@ -2,6 +2,7 @@ package mapstore
 
 import (
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,8 @@ type relayingStore struct {
 	logger   *slog.Logger
 	// failing is set if the latest direct read has failed. probing is set while another one runs.
 	failing, probing atomic.Bool
+	// lastRelay has executed the latest successful relayed read. It also gets the next one, since a load needs many reads in a row.
+	lastRelay atomic.Pointer[rpc.Peer]
 }
 
 func (s *relayingStore) Get(_ backend.Partition, key string, options backend.GetOptions) (value []byte, found bool, err error) {
@@ -68,6 +71,9 @@ func (s *relayingStore) routeRead(request *readRequest) (*readReply, error) {
 		}
 	}
 	peers := clustermap.DrawPeers(current.Members, relayCount, runtime.Random())
+	if last := s.lastRelay.Load(); last != nil && !slices.Contains(peers, *last) {
+		peers[0] = *last
+	}
 	callCount, isProbe := len(peers), wasFailing && !s.probing.Swap(true)
 	if isProbe {
 		callCount++
@@ -81,9 +87,17 @@ func (s *relayingStore) routeRead(request *readRequest) (*readReply, error) {
 		})
 	}
 	for _, peer := range peers {
-		relayRead.Send(s.endpoint, peer, relayTimeout, request, race.ReceiveReply)
+		relayRead.Send(s.endpoint, peer, relayTimeout, request, func(reply *readReply, err error) {
+			if err == nil {
+				s.lastRelay.Store(&peer)
+			}
+			race.ReceiveReply(reply, err)
+		})
 	}
 	race.Done.Wait(sched.Forever)
+	if race.Err != nil {
+		s.lastRelay.Store(nil)
+	}
 	return race.Reply, race.Err
 }
 

@@ -2,7 +2,6 @@ package mapstore
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -11,14 +10,12 @@ import (
 
 	"tenure/internal/backend/backendtest"
 	"tenure/internal/cluster/clustermap"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/simulation/simulator"
 )
 
 // Both owners answer the follower with stale maps, and fail its relayed reads.
 func TestFollowerGetsMapsWhileOnlyTheControllerReachesTheBackend(t *testing.T) {
 	const controllerName, missedMapCount, timeout = "controller", 16, 10 * time.Second
-	var violation error
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		store, logger, isCutOff := backendtest.NewMemory(), slog.New(slog.DiscardHandler), false
 		connectBackend := func(name string) *backendtest.Interceptor {
@@ -55,11 +52,6 @@ func TestFollowerGetsMapsWhileOnlyTheControllerReachesTheBackend(t *testing.T) {
 			version = fixture.commitMap(func(*clustermap.Draft) {})
 		}
 		hasNewestMap := func() bool { return follower.GetMap().Version == version }
-		if !s.WaitUntil(timeout, hasNewestMap) {
-			violation = fmt.Errorf("the follower has map version %d after %s, expected %d", follower.GetMap().Version, timeout, version)
-		}
-		isCutOff = false
 		require.True(t, s.WaitUntil(timeout, hasNewestMap))
 	}))
-	knownissue.Check(t, 1400, violation)
 }
