@@ -96,7 +96,7 @@ func (g *Gateway) commitRefusal(write *pendingWrite, cause error) (object.WriteR
 }
 
 func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySource, algorithm string) error {
-	version, err := g.lookUpVersion(object.LookupInput{Name: source.Name, Client: write.request.Client, Authorization: source.Authorization}, write.permit.Suspend)
+	version, err := g.lookUpVersion(object.LookupInput{Name: source.Name, Client: write.request.Client, Authorization: source.Authorization}, g.getRequestDeadline(), write.permit.Suspend)
 	if err != nil {
 		return err
 	}

@@ -27,14 +27,14 @@ type pendingLookup struct {
 
 // HeadObject is LookUpObject as a step of a request that is already admitted.
 func (g *Gateway) HeadObject(name object.Name) (*object.Object, error) {
-	return g.lookUpVersion(object.LookupInput{Name: name}, nil)
+	return g.lookUpVersion(object.LookupInput{Name: name}, g.getRequestDeadline(), nil)
 }
 
-// lookUpVersion is HeadObject with the HandleHold of its request.
-func (g *Gateway) lookUpVersion(input object.LookupInput, handleHold func()) (*object.Object, error) {
+// lookUpVersion is HeadObject with the deadline and the HandleHold of its request.
+func (g *Gateway) lookUpVersion(input object.LookupInput, deadline time.Duration, handleHold func()) (*object.Object, error) {
 	return sched.WaitForResult(g.endpoint.Runtime, func(receiver sched.Receiver[*object.Object]) {
 		lookup := g.newLookup(&input, receiver)
-		lookup.request.HandleHold = handleHold
+		lookup.deadline, lookup.request.HandleHold = deadline, handleHold
 		lookup.sendRequest()
 	})
 }

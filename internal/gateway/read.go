@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/platform/flow"
 )
@@ -59,15 +61,16 @@ type objectReader struct {
 	limiter flow.TransferLimiter
 }
 
+// open shares one request timeout between the first read and the lookup that follows its failure.
 func (r *objectReader) open() (err error) {
-	for {
+	for deadline := r.gateway.getRequestDeadline(); ; {
 		if r.source, err = r.gateway.data.OpenLimited(r.version.Pieces, r.offset-r.version.PiecesOffset, r.end-r.offset, r.limiter); err == nil {
 			return nil
 		}
 		if r.source = nil; errors.Is(err, object.ErrOverloaded) || errors.Is(err, object.ErrClientGone) {
 			return err
 		}
-		if reloadErr := r.reloadPointer(err); reloadErr != nil {
+		if reloadErr := r.reloadPointer(err, deadline); reloadErr != nil {
 			r.gateway.recordFailedRead(r.version.Pieces, err)
 			return reloadErr
 		}
@@ -75,8 +78,8 @@ func (r *objectReader) open() (err error) {
 }
 
 // reloadPointer asks the owner again after a failed read (R19). It returns nil if the bytes have moved.
-func (r *objectReader) reloadPointer(readErr error) error {
-	current, err := r.gateway.HeadObject(r.name)
+func (r *objectReader) reloadPointer(readErr error, deadline time.Duration) error {
+	current, err := r.gateway.lookUpVersion(object.LookupInput{Name: r.name}, deadline, nil)
 	if err == nil {
 		current = current.SelectRange(r.start, r.end-r.start)
 	}
@@ -85,7 +88,7 @@ func (r *objectReader) reloadPointer(readErr error) error {
 		return object.ErrSuperseded
 	case err != nil:
 		return err
-	case current.ETag != r.version.ETag || current.Size != r.version.Size:
+	case metadatarpc.GetVersionID(current) != metadatarpc.GetVersionID(r.version): // Other bytes can have the same ETag.
 		return object.ErrSuperseded
 	case slices.Equal(current.Pieces, r.version.Pieces):
 		return fmt.Errorf("%w: read bucket=%q key=%q: %w", object.ErrUnavailable, r.name.Bucket, r.name.Key, readErr)
@@ -96,7 +99,7 @@ func (r *objectReader) reloadPointer(readErr error) error {
 
 // reopen continues after a failed read, if the bytes have moved, or else if the source can wait for a held replica.
 func (r *objectReader) reopen(readErr error) error {
-	err := r.reloadPointer(readErr)
+	err := r.reloadPointer(readErr, r.gateway.getRequestDeadline())
 	if source, isResumable := r.source.(interface{ ResumeRead() bool }); err != nil && isResumable && source.ResumeRead() {
 		return nil
 	}

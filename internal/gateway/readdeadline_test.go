@@ -1,19 +1,16 @@
 package gateway_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/object"
-	"tenure/internal/platform/knownissue"
 )
 
 func TestCopyWhoseGatewayIsCutOffAfterItsLookupFailsAtItsDeadline(t *testing.T) {
 	const storageTimeout, maxDuration = 10 * time.Second, 13 * time.Second
-	var violation error
 	runFixture(t, func(f *fixture) {
 		f.requirePut(newPut("source", "body", "", unconditional))
 		f.data.unreachableBody, f.data.waitForTimeout = "body", func() {
@@ -25,9 +22,6 @@ func TestCopyWhoseGatewayIsCutOffAfterItsLookupFailsAtItsDeadline(t *testing.T) 
 		startedAt := f.Now()
 		_, err := f.CopyObject(&object.CopyInput{Write: *newWrite("copy", "", unconditional), Source: object.CopySource{Name: getName("source")}})
 		require.ErrorIs(t, err, object.ErrUnavailable)
-		if duration := f.Now() - startedAt; duration > maxDuration {
-			violation = fmt.Errorf("the copy failed after %s, expected at most %s", duration, maxDuration)
-		}
+		require.LessOrEqual(t, f.Now()-startedAt, maxDuration)
 	})
-	knownissue.Check(t, 1402, violation)
 }

@@ -1,4 +1,4 @@
-# Bug 1402: a GET or a copy is held for 22 s if a partition begins after its lookup (open)
+# Bug 1402: a GET or a copy is held for 22 s if a partition begins after its lookup
 
 **Found by** an independent model at c647f681, on processes. Bug 455 had left this kind open from reading.
 
@@ -7,6 +7,12 @@ The manual says 12 s, which held if both pauses preceded the requests. A gateway
 
 **Cause.** The read fails after the storage client's own 10 s. `objectReader.reloadPointer` then calls `HeadObject`, which takes a new deadline of 12 s.
 
-**Fix, not tried.** Give `objectReader` the request's deadline, restart it only on progress, and pass it to the read and to the lookup.
+**Fix.** `objectReader.open` takes one deadline of 12 s for its first read and the lookup after that read's failure.
+A download that has sent bytes still gives the lookup 12 s of its own, since cutting it off costs the client more than the wait.
 
-**Test.** `TestCopyWhoseGatewayIsCutOffAfterItsLookupFailsAtItsDeadline` is expected to fail.
+**Cost.** One reading of the clock for each download that is not in the gateway's cache. After a read that has timed out, the lookup has 2 s, so a relocation beside a handoff can give 503.
+
+**What remains.** The request's first lookup has its own 12 s, and the storage client takes no deadline from its caller.
+So a request whose lookup succeeds late in one fault, and whose read then meets another, can still exceed 12 s. That is from reading.
+
+**Test.** `TestCopyWhoseGatewayIsCutOffAfterItsLookupFailsAtItsDeadline`.

@@ -1,4 +1,4 @@
-# Bug 1404: a download continues in another version with the same ETag (open)
+# Bug 1404: a download continues in another version with the same ETag
 
 **Found by** an independent model at c647f681, on processes. It is a wrong answer, and needs content with a crafted MD5 collision.
 
@@ -8,6 +8,8 @@ The GET ended normally with the old first part and the new second part, in three
 **Cause.** After a failed read, `objectReader.reloadPointer` takes an equal ETag and size as proof that the same bytes have moved.
 From reading, an ended read lease takes the same path, and a copy would store the mixture.
 
-**Fix, not tried.** Compare `metadatarpc.GetVersionID`, which relocation, refreshes and identical writes keep. A copy onto itself changes it, so a download beside one would be cut off after a failed read.
+**Fix.** The reader compares `metadatarpc.GetVersionID`, which relocation, refreshes and identical writes keep. A digest of the bytes would also identify them, but versions store none.
 
-**Test.** `TestFailedReadDoesNotContinueInAnotherVersionWithTheSameETag` is expected to fail.
+**Cost.** A download is cut off, where it used to continue, if a read fails after a copy onto itself or an overwrite with the same bytes. A copy starts again with the new version.
+
+**Test.** `TestFailedReadDoesNotContinueInAnotherVersionWithTheSameETag`.

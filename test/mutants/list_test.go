@@ -174,7 +174,7 @@ func listDataMutants() []mutant {
 			"position := slices.Index(pieces, move.Old)", "position := 0").
 			setTest("internal/gateway", "TestReaderFollowsRelocation"),
 		newMutant(19, "a reader continues in another version", "gateway/read.go",
-			"case current.ETag != r.version.ETag || current.Size != r.version.Size:", "case false:").
+			"case metadatarpc.GetVersionID(current) != metadatarpc.GetVersionID(r.version):", "case metadatarpc.GetVersionID(current) != metadatarpc.GetVersionID(current):").
 			setTest("internal/gateway", "TestReaderFollowsRelocation"),
 		newMutant(19, "a reader does not follow a relocation", "gateway/read.go", "case slices.Equal(current.Pieces, r.version.Pieces):", "case slices.Equal(current.Pieces, current.Pieces):").
 			setTest("internal/gateway", "TestReaderFollowsRelocation"),
