@@ -60,6 +60,8 @@ type pendingWrite struct {
 	needsCRCs bool
 	// denial is the Denial of the request's Caller.
 	denial error
+	// expiresAt is the ExpiresAt of that Caller, if the gateway receives a body after the authorization.
+	expiresAt int64
 	// startProgress is the StartProgress of a completion, until its first comparison has called it.
 	startProgress func()
 }
@@ -108,6 +110,9 @@ func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operatio
 	}}
 	write.request.Key, write.request.Write, write.request.Client, write.request.Authorization = input.Key, &write.Write, input.Client, input.Authorization
 	write.request.ReplyStorage = &write.reply
+	if operation == metadatarpc.OperationPut || operation == metadatarpc.OperationPutPart {
+		write.expiresAt = input.ExpiresAt
+	}
 	write.Object.Creator.ID = g.deriveRequestID(input, scope)
 	if scope.part.UploadID != "" {
 		write.Details = &metadatarpc.WriteDetails{UploadID: scope.part.UploadID, PartNumber: scope.part.PartNumber}
@@ -157,6 +162,10 @@ func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int
 // commitWrite returns the outcome of write. It never deletes the write's pieces (R17).
 // A put first runs it with mustNotWait, so a step that may wait must return errMustWait then.
 func (g *Gateway) commitWrite(write *pendingWrite) (metadatarpc.Outcome, error) {
+	// With hasFirstResult, the write was sent before the expiry.
+	if write.expiresAt != 0 && write.denial == nil && !write.hasFirstResult && g.endpoint.Runtime.GetWallTime().UnixMilli() >= write.expiresAt {
+		write.denial = object.ErrCredentialsExpired
+	}
 	if write.mustNotWait && (write.turn != nil || write.isRefused()) {
 		return metadatarpc.Outcome{}, errMustWait
 	}
@@ -264,6 +273,7 @@ func (g *Gateway) sendToBucket(write *pendingWrite, deadline time.Duration) (*me
 func (g *Gateway) replayOutcome(write *pendingWrite, cause error) (metadatarpc.Outcome, error) {
 	query := *write
 	query.Operation, query.request.Write, query.request.Permit = metadatarpc.OperationFindOutcome, &query.Write, nil
+	query.Position, query.request.HandleSend = nil, nil // No later write of a pipeline may be sent behind a query.
 	reply, err := g.sendWrite(&query)
 	switch {
 	case errors.Is(err, object.ErrNoSuchBucket) || err == nil && reply.Status == metadatarpc.StatusUndecided:

@@ -96,7 +96,8 @@ func (g *Gateway) commitRefusal(write *pendingWrite, cause error) (object.WriteR
 }
 
 func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySource, algorithm string) error {
-	version, err := g.lookUpVersion(object.LookupInput{Name: source.Name, Client: write.request.Client, Authorization: source.Authorization}, g.getRequestDeadline(), write.permit.Suspend)
+	input := object.LookupInput{Name: source.Name, Client: write.request.Client, Authorization: source.Authorization}
+	version, err := g.lookUpVersion(input, g.getRequestDeadline(), write.permit.Suspend)
 	if err != nil {
 		return err
 	}
@@ -121,7 +122,7 @@ func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySou
 		write.permit.Suspend()
 		limiter = g.newWriteTransfer(g.admission.downloads, write)
 	}
-	reader, err := g.openVersion(source.Name, version, source.Offset, length, limiter)
+	reader, err := g.openVersion(object.LookupInput{Name: source.Name}, version, source.Offset, length, limiter)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/platform/flow"
@@ -15,18 +16,21 @@ import (
 // OpenObject returns length bytes of version from offset. The reader follows
 // the bytes if collection relocates them.
 func (g *Gateway) OpenObject(name object.Name, version *object.Object, offset, length int64) (io.ReadCloser, error) {
-	return g.openVersion(name, version, offset, length, nil)
+	return g.openVersion(object.LookupInput{Name: name}, version, offset, length, nil)
 }
 
-func (g *Gateway) openVersion(name object.Name, version *object.Object, offset, length int64, limiter flow.TransferLimiter) (io.ReadCloser, error) {
-	reader := &objectReader{gateway: g, name: name, version: version.SelectRange(offset, length), start: offset, offset: offset, end: offset + length, limiter: limiter}
+func (g *Gateway) openVersion(input object.LookupInput, version *object.Object, offset, length int64, limiter flow.TransferLimiter) (io.ReadCloser, error) {
+	reader := &objectReader{
+		gateway: g, name: input.Name, authorization: input.Authorization,
+		version: version.SelectRange(offset, length), start: offset, offset: offset, end: offset + length, limiter: limiter,
+	}
 	if err := reader.open(); err != nil {
 		return nil, err
 	}
 	return reader, nil
 }
 
-// DownloadObject is OpenObject for the client of input. The reader proceeds at the pace of the flow control.
+// DownloadObject is OpenObject for the client of input. The reader proceeds at the pace of the flow control, and fails after a revocation.
 func (g *Gateway) DownloadObject(input object.LookupInput, version *object.Object, offset, length int64) (io.ReadCloser, error) {
 	if cached := g.data.OpenCached(version.Pieces, offset-version.PiecesOffset, length); cached != nil { // It needs no storage server, and so no permit.
 		return cached, nil
@@ -38,7 +42,7 @@ func (g *Gateway) DownloadObject(input object.LookupInput, version *object.Objec
 	case length > pacedBytes:
 		limiter := g.newTransfer(g.admission.downloads, tenant, input.Client)
 		limiter.isPart = length < version.Size
-		return g.openVersion(input.Name, version, offset, length, limiter)
+		return g.openVersion(input, version, offset, length, limiter)
 	default:
 		permit := &flow.Permit{Destination: g.admission.downloads, Tenant: tenant, Cost: computeBodyCost(length)}
 		if err := g.convertAdmissionError(g.admission.shedder.Admit(permit, 0, 0, requestTimeout), permit, input.Client); err != nil {
@@ -46,12 +50,14 @@ func (g *Gateway) DownloadObject(input object.LookupInput, version *object.Objec
 		}
 		defer permit.Release()
 	}
-	return g.OpenObject(input.Name, version, offset, length)
+	return g.openVersion(input, version, offset, length, nil)
 }
 
 type objectReader struct {
 	gateway *Gateway
 	name    object.Name
+	// authorization has the version of the latest map that is known to permit the read, or 0 if it needs no permission.
+	authorization clustermap.Authorization
 	// version has the pieces from start to end. offset is that of the next byte to read.
 	version            *object.Object
 	start, offset, end int64
@@ -111,7 +117,23 @@ func (r *objectReader) reopen(readErr error) error {
 	return r.open()
 }
 
+// checkPermission returns object.ErrAccessRevoked if the gateway's map has withdrawn the permission for the read (R30).
+func (r *objectReader) checkPermission() error {
+	if r.authorization.MapVersion == 0 {
+		return nil
+	}
+	current := r.gateway.watcher.GetMap()
+	if current.IsRevoked(r.authorization, clustermap.PermitDownload, r.name.Bucket, r.name.Key) {
+		return object.ErrAccessRevoked
+	}
+	r.authorization.MapVersion = max(r.authorization.MapVersion, current.Version) // So another key's revocation is evaluated once.
+	return nil
+}
+
 func (r *objectReader) Read(destination []byte) (int, error) {
+	if err := r.checkPermission(); err != nil {
+		return 0, err
+	}
 	for r.source != nil {
 		count, err := r.source.Read(destination)
 		r.offset += int64(count)
@@ -128,7 +150,7 @@ func (r *objectReader) Read(destination []byte) (int, error) {
 // WriteTo passes the source's buffers to destination without a copy.
 func (r *objectReader) WriteTo(destination io.Writer) (int64, error) {
 	start, download := r.offset, &r.download
-	download.destination = destination
+	download.reader, download.destination = r, destination
 	for r.source != nil {
 		count, err := io.Copy(download, r.source)
 		r.offset += count

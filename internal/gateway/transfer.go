@@ -81,12 +81,15 @@ type uploadReader struct {
 
 // downloadWriter is a client's connection.
 type downloadWriter struct {
+	reader      *objectReader
 	destination io.Writer
-	// err tells a failure of the destination from one of the source.
+	// err tells a revocation or a failure of the destination from one of the source.
 	err error
 }
 
 func (w *downloadWriter) Write(data []byte) (count int, err error) {
-	count, w.err = w.destination.Write(data)
+	if w.err = w.reader.checkPermission(); w.err == nil {
+		count, w.err = w.destination.Write(data)
+	}
 	return count, w.err
 }

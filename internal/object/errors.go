@@ -19,6 +19,7 @@ var (
 	ErrCreateOnly         = errorcode.New("object.create_only", "a create-only rule forbids overwriting or deleting the key")
 	ErrConditionRequired  = errorcode.New("object.condition_required", "a write rule requires If-Match or If-None-Match for the key")
 	ErrContentMismatch    = errorcode.New("object.content_mismatch", "a content-addressed rule requires that the key ends with the SHA-256 of the body")
+	ErrCredentialsExpired = errorcode.New("object.credentials_expired", "the credentials expired while the request was in progress")
 	ErrAccessRevoked      = errorcode.New("object.access_revoked", "the permission was revoked while the request was in progress")
 	ErrQuotaExceeded      = errorcode.New("object.quota_exceeded", "the write would exceed the bucket's quota")
 	ErrNoSuchUpload       = errorcode.New("object.no_such_upload", "the multipart upload does not exist")

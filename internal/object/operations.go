@@ -32,6 +32,8 @@ type Caller struct {
 	IdempotencyKey string
 	// ArrivedAt is no later than the cluster time at which the request reached its gateway. 0 means that the request begins with the call.
 	ArrivedAt clustermap.ClusterTime
+	// ExpiresAt is the end of the sender's credentials in Unix milliseconds, or 0. A body that ends later is denied with ErrCredentialsExpired.
+	ExpiresAt int64
 	// Denial is set if the sender lacks a permission that the write needs. The write is then not
 	// applied, and its body not stored: it gets the outcome of an earlier attempt, or else this error.
 	Denial error

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -94,6 +95,7 @@ func (r *jobRound) assumeRole(ref, run string) (isFinished bool) {
 		if err == nil {
 			issued = new(gateway.API.NewRequest()).IssueCredentials(&session.Session{
 				RoleName: current.Name, SecretID: current.GetSecretID(), MapVersion: version, DurationSeconds: 1, Name: r.generateName("session-"), Job: job,
+				IssuedAt: math.MaxUint32, // No simulated wall clock reaches it, so only a revocation ends the session.
 			})
 		}
 		return err

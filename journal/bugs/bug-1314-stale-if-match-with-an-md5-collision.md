@@ -13,4 +13,13 @@ With the first ETag, a replace got 200 and lost the second version, `If-None-Mat
 - A create after a delete skips the lookup of displaced ETags today, and needs it.
 - The digest is a new stored field, which earlier versions lack. Clients that compare an ETag with the MD5 must still succeed for identical bytes.
 
+**Options, from reading.** None was built. Each must keep R28, and must keep the MD5 of a write that repeats identical bytes, since tools compare it.
+
+| Option | Obstacle |
+|---|---|
+| An opaque ETag for every write that repeats a recent MD5 | Identical uploads lose their MD5. |
+| Compare the request's fingerprint, or the piece's checksum | The fingerprint also covers conditions and headers, so it differs for identical bytes. Neither resists a crafted collision. |
+| Compare the bytes, as R31 does | Each identical overwrite reads two bodies, and a deleted version's bytes may be collected. |
+| Store a truncated SHA-256 with each version, part and displaced ETag | It is the complete fix. It needs a new stored form, a second hash of every unsigned body, and an index read for each create, whose costs must be measured. Earlier versions have no digest. |
+
 **Test.** `TestStaleIfMatchFailsAgainstOtherBytesWithTheSameMD5` is expected to fail in both cases.

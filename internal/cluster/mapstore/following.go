@@ -123,7 +123,8 @@ func (f *follower) callSource(current *clustermap.Map, awaited clustermap.Versio
 	return nil
 }
 
-// selectSource keeps the source while it works. It spares the controller and the other dedicated members, unless every owner is unresponsive or has failed recently.
+// selectSource keeps the source while it works. It spares the controller and the other dedicated members,
+// unless every owner is unresponsive or has failed recently.
 func (f *follower) selectSource(current *clustermap.Map) *clustermap.Member {
 	isOwner := func(member *clustermap.Member) bool {
 		return member.Incarnation != current.Controller && !member.Dedicated

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
@@ -32,6 +33,8 @@ type Principal struct {
 	session *jobSession
 	// authorization lets the process that decides a request detect a later revocation (R30).
 	authorization clustermap.Authorization
+	// expiresAt is the end of the sender's credentials in Unix milliseconds, or 0.
+	expiresAt int64
 }
 
 // IsAnonymous reports whether the sender has presented no valid credentials.
@@ -100,10 +103,11 @@ func (r *Request) Authenticate(id, sessionToken []byte, now time.Time, isProved 
 		}
 		r.claimedKeyID = key.ID
 		if secret := (Secret{service: s, key: key, stored: key.GetSecret()}); isProved(secret) {
-			return r.acceptSecret(secret, version, now)
+			return r.acceptSecret(secret, key.ExpiresAt, version, now)
 		}
 		if previous := key.FindPreviousSecret(now.UnixMilli()); previous != nil && isProved(Secret{service: s, key: key, stored: *previous}) {
-			return r.acceptSecret(Secret{service: s, key: key, stored: *previous}, version, now)
+			expiresAt := min(cmp.Or(key.ExpiresAt, key.PreviousExpiresAt), key.PreviousExpiresAt)
+			return r.acceptSecret(Secret{service: s, key: key, stored: *previous}, expiresAt, version, now)
 		}
 		if isFresh {
 			return ErrWrongSecret
@@ -128,13 +132,13 @@ func (r *Request) AuthenticatePassword(id, password []byte, now time.Time) error
 	})
 }
 
-// acceptSecret takes the version of the map that has secret, which is 0 for the root key.
-func (r *Request) acceptSecret(secret Secret, version clustermap.Version, now time.Time) error {
+// acceptSecret takes the end of secret, and the version of the map that has it, which is 0 for the root key.
+func (r *Request) acceptSecret(secret Secret, expiresAt int64, version clustermap.Version, now time.Time) error {
 	key := secret.key
 	if key.IsExpired(now.UnixMilli()) {
 		return &ExpiredKeyError{ExpiresAt: time.UnixMilli(key.ExpiresAt)}
 	}
-	if r.principal, r.decision = (Principal{key: key}), (decision{}); version != 0 {
+	if r.principal, r.decision = (Principal{key: key, expiresAt: expiresAt}), (decision{}); version != 0 {
 		r.principal.authorization = clustermap.Authorization{MapVersion: version, SecretID: secret.stored.GetID(key.ID)}
 	}
 	return nil

@@ -96,6 +96,10 @@ func (r *Request) AdmitMemory(smallKind, largeKind admission.Kind) error {
 // decidePermission sets r.decision, unless it returns a retryable error. It waits only for a download without a grant.
 func (r *Request) decidePermission(required clustermap.Permission, name object.Name) error {
 	decided := &r.decision
+	if expiresAt := r.principal.expiresAt; expiresAt != 0 && r.service.runtime.GetWallTime().UnixMilli() >= expiresAt {
+		*decided = decision{required: required, name: name, authorization: r.principal.authorization, denial: object.ErrCredentialsExpired}
+		return nil
+	}
 	if decided.isValid && decided.required == required && decided.name == name {
 		return nil
 	}
@@ -120,7 +124,8 @@ func (r *Request) newDenial(required clustermap.Permission, name object.Name) er
 	return &DeniedError{PrincipalID: r.principal.GetID(), Required: required, Name: name}
 }
 
-// Authorize returns nil if the principal has the required permission on name, and otherwise ErrAnonymous, a DeniedError or a retryable error.
+// Authorize returns nil if the principal has the required permission on name, and otherwise ErrAnonymous, a DeniedError,
+// object.ErrCredentialsExpired or a retryable error.
 func (r *Request) Authorize(required clustermap.Permission, name object.Name) error {
 	if err := r.decidePermission(required, name); err != nil {
 		return err
@@ -150,7 +155,7 @@ func (r *Request) authorizeCaller(caller *object.Caller, required clustermap.Per
 	if err == nil {
 		*caller = object.Caller{
 			AccessKeyID: r.principal.GetID(), Administrator: r.principal.key.Administrator, Authorization: r.principal.authorization,
-			IdempotencyKey: r.ID, ArrivedAt: max(r.ArrivedAt, 1), Denial: denial,
+			IdempotencyKey: r.ID, ArrivedAt: max(r.ArrivedAt, 1), ExpiresAt: r.principal.expiresAt, Denial: denial,
 		}
 		if job := r.principal.session; job != nil {
 			caller.JobID = job.jobID

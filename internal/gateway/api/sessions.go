@@ -108,11 +108,13 @@ func (r *Request) acceptSession(current *jobSession, version clustermap.Version,
 	if current.key == nil {
 		return ErrSessionRevoked
 	}
-	if expiresAt := current.GetExpiry(current.role.MaxSessionDuration); !now.Before(expiresAt) {
+	expiresAt := current.GetExpiry(current.role.MaxSessionDuration)
+	if !now.Before(expiresAt) {
 		return &ExpiredSessionError{ExpiresAt: expiresAt}
 	}
 	r.decision, r.principal = decision{}, Principal{
 		key: current.key, session: current, authorization: clustermap.Authorization{MapVersion: version, SecretID: current.SecretID, Job: current.Job},
+		expiresAt: expiresAt.UnixMilli(),
 	}
 	return nil
 }

@@ -65,6 +65,7 @@ var knownErrors = []struct {
 	{api.ErrWrongSecret, unauthenticated.setMessage(secretMismatchMessage)},
 	{session.ErrInvalidToken, unauthenticated},
 	{errMalformedCredentials, unauthenticated},
+	{object.ErrCredentialsExpired, unauthenticated},
 	{errSecretInClear, denied},
 	{api.ErrSessionRevoked, denied},
 	{object.ErrAccessRevoked, denied},
