@@ -61,7 +61,7 @@ The limit is derived again in every round, so each error of the surplus was evic
 | Size | Counts as free | Use |
 |---|---|---|
 | Certain | What hosts can use in pairs, and the empty volumes that the plan does not defer | A cache grows only into this |
-| Expected | Also the garbage that eviction has left in shared volumes, relocation's temporary space up to a sixteenth, and the pairing with a server that may be restarting | A cache shrinks only if this is negative |
+| Expected | Also the garbage that eviction has left in shared volumes, relocation's temporary space up to a sixteenth, and the pairing with a server that may be restarting, or that [moves will allow](bugs/bug-1500-replacing-a-server-evicts-a-cache.md) | A cache shrinks only if this is negative |
 
 Between the two, the limit stays. While the certain size is negative, the plan relocates the volumes that caches have left. Beside caches, it condemns no more than the expected size covers.
 

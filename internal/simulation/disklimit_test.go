@@ -10,6 +10,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
+	"tenure/internal/storage/storagetest"
 )
 
 const (
@@ -104,6 +105,17 @@ func (f *diskLimitFixture) replaceDisk() {
 	restart()
 }
 
+// replaceServer adds an empty storage server on a new host, and drains an old one.
+func (f *diskLimitFixture) replaceServer() {
+	drained := f.chooseNode(roleStorage)
+	added := &node{name: "storage-added", host: "host-added", role: roleStorage, device: storagetest.NewDevice(cacheDiskBytes)}
+	f.nodes = append(f.nodes, added)
+	f.startNode(added)
+	f.Sleep(2 * time.Second)
+	f.drainNode(drained)
+	f.waitForCondition("the drain ends", 2*settleDuration, func() bool { return !f.maps.latest.Volumes.RefersTo(drained.name) })
+}
+
 func (f *diskLimitFixture) restartOwners() {
 	for _, n := range f.listNodes(roleMetadata) {
 		f.stopGracefully(n)()
@@ -128,6 +140,7 @@ func TestCacheOnDisksWithSpaceIsNotEvicted(t *testing.T) {
 	}{
 		{"recount (bug 1302)", 0.7, 1, (*diskLimitFixture).recountCache},
 		{"refill (bug 1303)", 0.76, 5, (*diskLimitFixture).replaceDisk},
+		{"drain to an added server (bug 1500)", 0.8, 1, (*diskLimitFixture).replaceServer},
 		{"relocation", 0.85, 5, (*diskLimitFixture).deleteOrdinaryObjects},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -1,7 +1,6 @@
 package collector
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -21,12 +20,14 @@ const (
 	relocationSlackDivisor = 2 * cacheSlackDivisor
 	// maxRestartDuration is how long a silent server is expected to return with its free space.
 	maxRestartDuration = time.Minute
+	// maxMovePause is how long after volumeTracker.movedAt the controller is expected to move another replica.
+	maxMovePause = 30 * time.Second
 )
 
 // diskSurplus is one measurement of the space into which caches may grow. Its sizes cover all copies, and are negative if caches must shrink.
 // Eviction cannot be undone, so a cache grows only into certainBytes, and shrinks only if even expectedBytes is negative.
 type diskSurplus struct {
-	// certainBytes needs no relocation and no silent server. expectedBytes is at least as high, and follows those.
+	// certainBytes needs no relocation, no rebalancing and no silent server. expectedBytes is at least as high, and follows those.
 	certainBytes, expectedBytes int64
 	// drainBytes is what drains have yet to move. Neither of the other sizes covers it.
 	drainBytes int64
@@ -42,10 +43,12 @@ type serverSpace struct {
 	freeBytes int64
 	// clientBytes is too low while the server loads its replicas.
 	clientBytes int64
+	// isReceiving is set while the server fetches a replica.
+	isReceiving bool
 }
 
 func newServerSpace(status *storagerpc.Status) serverSpace {
-	return serverSpace{freeBytes: status.FreeBytes, clientBytes: status.UsedBytes + status.FreeBytes + status.RefillBytes}
+	return serverSpace{freeBytes: status.FreeBytes, clientBytes: status.UsedBytes + status.FreeBytes + status.RefillBytes, isReceiving: status.RefillBytes > 0}
 }
 
 // garbageTotals is the space that collection is about to free, in all copies.
@@ -86,7 +89,8 @@ func sumGarbage(tracker *volumeTracker, deferred []candidate) garbageTotals {
 func measureSurplus(tracker *volumeTracker, space storageSpace, garbage garbageTotals) *diskSurplus {
 	var storedBytes, pooledBytes int64
 	var leaving []*clustermap.StorageServer
-	hostBytes := map[string]int64{}
+	hostBytes, hostClientBytes := map[string]int64{}, map[string]int64{}
+	isMoving := tracker.current.ClusterTime < tracker.movedAt.Add(maxMovePause)
 	for index := range tracker.current.StorageServers {
 		server := &tracker.current.StorageServers[index]
 		reported, isUsable := space.servers[server.Name]
@@ -98,7 +102,9 @@ func measureSurplus(tracker *volumeTracker, space storageSpace, garbage garbageT
 		freeBytes := max(reported.freeBytes, reported.clientBytes-tracker.serverBytes[server.Name])
 		freeBytes += garbage.emptyBytes[server.Name] + garbage.headroomBytes[server.Name]
 		hostBytes[server.Host], pooledBytes = hostBytes[server.Host]+freeBytes, pooledBytes+freeBytes
-		storedBytes += tracker.serverBytes[server.Name] - garbage.emptyBytes[server.Name]
+		usedBytes := tracker.serverBytes[server.Name] - garbage.emptyBytes[server.Name]
+		hostClientBytes[server.Host], storedBytes = hostClientBytes[server.Host]+usedBytes+freeBytes, storedBytes+usedBytes
+		isMoving = isMoving || reported.isReceiving
 	}
 	if len(hostBytes) < clustermap.MinReplicaCount {
 		return nil
@@ -120,18 +126,28 @@ func measureSurplus(tracker *volumeTracker, space storageSpace, garbage garbageT
 		clientBytes := storedBytes + freeBytes
 		return freeBytes - clientBytes/cacheSlackDivisor - min(repairBytes, clientBytes/repairSlackDivisor)
 	}
-	// The copies of a body need different hosts, so one host can use no more than all others together.
-	usableBytes := min(pooledBytes, 2*(pooledBytes-slices.Max(slices.Collect(maps.Values(hostBytes)))))
+	usableBytes := sumUsableBytes(hostBytes)
 	surplus := &diskSurplus{certainBytes: subtractSlack(usableBytes), drainBytes: drainBytes}
 	surplus.countedAt, surplus.mapVersion = tracker.counts.countedAt, tracker.counts.mapVersion
 	if slices.ContainsFunc(leaving, func(server *clustermap.StorageServer) bool {
 		return mayBeRestarting(server, tracker.current.ClusterTime)
 	}) {
 		usableBytes = pooledBytes
+	} else if isMoving { // A move writes a single copy, and rebalancing follows it. So only the hosts' sizes limit the use of an empty host.
+		usableBytes = max(usableBytes, sumUsableBytes(hostClientBytes)-storedBytes)
 	}
 	surplus.relocationSlackBytes = (storedBytes + usableBytes) / relocationSlackDivisor
 	surplus.expectedBytes = subtractSlack(usableBytes) + garbage.evictedBytes + min(garbage.relocatingBytes, surplus.relocationSlackBytes)
 	return surplus
+}
+
+// sumUsableBytes returns the part of hostBytes that bodies can fill. Their copies need different hosts, so one host can use no more than all others together.
+func sumUsableBytes(hostBytes map[string]int64) int64 {
+	var totalBytes, maxBytes int64
+	for _, byteCount := range hostBytes {
+		totalBytes, maxBytes = totalBytes+byteCount, max(maxBytes, byteCount)
+	}
+	return min(totalBytes, 2*(totalBytes-maxBytes))
 }
 
 // mayBeRestarting requires a server that can get no volume now.

@@ -55,6 +55,8 @@ type volumeTracker struct {
 	thirdCopyBytes map[string]int64
 	// relocatingBytes is that of the previous plan.
 	relocatingBytes int64
+	// movedAt is when a replica last moved, or a storage server was added or drained.
+	movedAt clustermap.ClusterTime
 }
 
 func newVolumeTracker(options *Options, startedAt clustermap.ClusterTime) *volumeTracker {
@@ -75,7 +77,14 @@ func (t *volumeTracker) followMap(next *clustermap.Map) {
 			t.setExpiring(t.activity[before.ID].indexed.volume, false)
 			delete(t.activity, before.ID)
 			delete(t.watched, before.ID)
+		} else if !slices.Equal(before.Replicas, after.Replicas) {
+			t.movedAt = next.ClusterTime
 		}
+	}
+	if !slices.EqualFunc(next.StorageServers, t.current.StorageServers, func(left, right clustermap.StorageServer) bool {
+		return left.Name == right.Name && left.Draining == right.Draining
+	}) {
+		t.movedAt = next.ClusterTime
 	}
 	t.current = next
 }
