@@ -66,31 +66,3 @@ func addRunFiles(sizes map[FileID]int64, source store.Store, run *Run) error {
 	}
 	return err
 }
-
-// FindSparsePacks returns the packs of which shards together need some bytes, but not all. It reads no body.
-// A pack that a run uses without a count of its spans is sparse only if less than half of it is needed.
-func FindSparsePacks(source store.Store, shards []Shard) (map[FileID]bool, error) {
-	liveBytes, sparse := map[FileID]int64{}, map[FileID]bool{}
-	isUncounted := map[FileID]bool{}
-	for _, shard := range shards {
-		for index := range shard.Runs {
-			uses, err := ListRunFiles(source, &shard.Runs[index])
-			if err != nil {
-				return nil, err
-			}
-			for _, use := range uses {
-				if liveBytes[use.File] += use.LiveBytes + use.SpanCount*checksumBytes; use.SpanCount == 0 {
-					isUncounted[use.File] = true
-				}
-			}
-		}
-	}
-	err := store.VisitFiles(source, filePrefixes[FilePack], func(file store.File) error {
-		id, isValid := parseFileName(FilePack, file.Name)
-		if live := liveBytes[id]; isValid && live > 0 && live < file.SizeBytes && (!isUncounted[id] || 2*live < file.SizeBytes) {
-			sparse[id] = true
-		}
-		return nil
-	})
-	return sparse, err
-}

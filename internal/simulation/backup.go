@@ -37,6 +37,8 @@ type simulatedArchive struct {
 	maxDelay         time.Duration
 	// capacityBytes, unless it is 0, is the size from which puts fail.
 	capacityBytes int64
+	// hidesCapacity makes the store report no limit, like a bucket with a quota.
+	hidesCapacity bool
 	// putDelay is added to each put.
 	putDelay time.Duration
 	// packListDelay is added to each listing of the packs, which precedes a pruning.
@@ -77,6 +79,19 @@ func (a *simulatedArchive) measureBytes(prefix string) (byteCount int64) {
 	return byteCount
 }
 
+// limitedStore reports the free space of archive, as a directory does.
+type limitedStore struct {
+	store.Store
+	archive *simulatedArchive
+}
+
+func (l limitedStore) GetFreeBytes() (int64, error) {
+	if l.archive.capacityBytes == 0 || l.archive.hidesCapacity {
+		return store.UnlimitedBytes, nil
+	}
+	return max(0, l.archive.capacityBytes-l.archive.measureBytes("")), nil
+}
+
 // connectArchive gives the process of a metadata server its access to the archive.
 func (c *cluster) connectArchive(process *simulator.Process, environment *role.Environment) {
 	a := c.archive
@@ -106,7 +121,7 @@ func (c *cluster) connectArchive(process *simulator.Process, environment *role.E
 		return err
 	}
 	environment.ArchiveAccess = archiver.Access{ClusterID: simulatedClusterID, OpenStore: func(*clustermap.BackupSettings, bool) (store.Store, error) {
-		return storetest.Interceptor{Store: a.files, Intercept: intercept}, nil
+		return storetest.Interceptor{Store: limitedStore{a.files, a}, Intercept: intercept}, nil
 	}}
 	environment.Endpoint.Transport = markDelayer{process, c}
 }

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -102,6 +104,65 @@ func TestOneDeletedBodyLeavesTheArchiveWithinThreePeriods(t *testing.T) {
 		require.Equal(t, packs, later, "a pack without a deleted body was copied")
 		require.NoError(t, f.checkFinalPoint(f.settings))
 	})
+}
+
+// runSparseArchiveTest deletes bodies from every pack of an archive whose free space is half of its bodies, and later adds more.
+// It then calls check with the size of the live bodies and their checksums.
+func runSparseArchiveTest(t *testing.T, hidesCapacity bool, check func(f *backupFixture, liveBytes int64)) {
+	const keep, bodyBytes, batchCount, batchSize = 8 * time.Second, 4000 + 8, 6, 60
+	scenario := newPlacementScenario(1, 1, 6)
+	scenario.HasBackup = true
+	runPlacementTest(t, scenario, func(placement *placementFixture) {
+		f := &backupFixture{placement, newBackupSettings(time.Second, keep)}
+		var deleted []object.Name
+		for batch := range batchCount {
+			names, _ := f.putObjects(mainBucket, fmt.Sprint(batch, "/"), batchSize)
+			require.NoError(t, f.checkFinalPoint(f.settings))
+			deleted = append(deleted, names[:batchSize/6]...)
+		}
+		f.Sleep(2 * keep)
+		f.archive.capacityBytes, f.archive.hidesCapacity = f.archive.measureBytes("")+f.archive.measureBytes("packs/")/2, hidesCapacity
+		f.deleteObjects(deleted)
+		f.Sleep(4 * keep)
+		later, _ := f.putObjects(mainBucket, "later/", batchSize)
+		check(f, int64(batchCount*batchSize-len(deleted)+len(later))*bodyBytes)
+	})
+}
+
+// Bug 1510. The copies continue as pruning frees the earlier packs.
+func TestCopiesOfLiveBodiesLeaveSpaceForNewOnes(t *testing.T) {
+	runSparseArchiveTest(t, false, func(f *backupFixture, liveBytes int64) {
+		require.NoError(t, f.checkFinalPoint(f.settings))
+		f.waitForCondition("the removal of the deleted bodies", 20*f.settings.Keep, func() bool { return f.archive.measureBytes("packs/") == liveBytes })
+	})
+}
+
+func TestCopiesOfLiveBodiesFillNoQuota(t *testing.T) {
+	var violation error
+	runSparseArchiveTest(t, true, func(f *backupFixture, _ int64) { violation = cmp.Or(violation, f.checkFinalPoint(f.settings)) })
+	knownissue.Check(t, 1513, violation)
+}
+
+// One shard stops the restore points for many periods, while clients replace the objects of the others.
+func TestSupersededRoundsLeaveNoFullArchive(t *testing.T) {
+	var violation error
+	scenario := newPlacementScenario(1, 1, 6)
+	scenario.HasBackup, scenario.StorageCount = true, 4
+	runPlacementTest(t, scenario, func(placement *placementFixture) {
+		f := &backupFixture{placement, newBackupSettings(time.Second, 2*time.Second)}
+		unreadable, volumes := f.putObjects(mainBucket, "unreadable", 1)
+		f.crashReplicas(slices.Collect(maps.Keys(volumes))[0])
+		f.Sleep(10 * time.Second)
+		f.archive.capacityBytes = 500_000
+		f.startBackup()
+		for range 15 {
+			f.putObjects(mainBucket, "replaced", 15)
+			f.Sleep(20 * time.Second)
+		}
+		f.deleteObjects(unreadable)
+		_, violation = f.createPoint(f.settings)
+	})
+	knownissue.Check(t, 1511, violation)
 }
 
 func TestCrashedRoundLeavesNoFullArchive(t *testing.T) {

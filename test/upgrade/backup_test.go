@@ -3,11 +3,13 @@ package upgrade_test
 import (
 	"fmt"
 	"path/filepath"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/archive"
 	"tenure/internal/archive/store"
+	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/sdktest"
 	"tenure/internal/object"
 )
@@ -85,4 +87,22 @@ func (b *runningBackup) requireRestore(program release) {
 		require.NoError(b.t, err)
 		require.Equal(b.t, name, content)
 	}
+}
+
+// Bug 1512. The default of --keep would delete the older restore points of an archive with a longer period.
+func TestReturnToAnArchiveNeedsItsPeriodBeforeTheFinalization(t *testing.T) {
+	t.Parallel()
+	f, path := startFixture(t, localcluster.Options{Gateways: 1, MetadataServers: 1}), filepath.Join(t.TempDir(), "archive")
+	if f.previous.maxVersion >= archive.ClaimVersion {
+		t.Skip("the restore points of the previous release record their period")
+	}
+	f.requireCommand(f.next, "backup", "start", "--to", path, "--keep", "90d")
+	f.requireCommand(f.next, "backup", "create")
+	f.requireCommand(f.next, "backup", "stop")
+	require.Contains(t, f.requireCommand(f.next, "backup", "start", "--to", path), "for 2160h")
+	f.requireCommand(f.next, "backup", "stop")
+	require.Contains(t, f.requireCommand(f.next, "backup", "start", "--to", path+"-other"), "for 720h")
+	f.requireCommand(f.next, "backup", "stop")
+	f.requireRefusal(f.next, "pass --keep", "backup", "start", "--to", path)
+	f.requireCommand(f.next, "backup", "start", "--to", path, "--keep", "90d")
 }

@@ -224,3 +224,6 @@ func (b *bucket) Delete(names ...string) error {
 	}
 	return group.Wait()
 }
+
+// GetFreeBytes sends no request, since S3 has none for a quota.
+func (*bucket) GetFreeBytes() (int64, error) { return UnlimitedBytes, nil }

@@ -241,3 +241,16 @@ func (d *directory) Delete(names ...string) error {
 	}
 	return d.checkRoot()
 }
+
+// GetFreeBytes accepts the two ways in which a file system over an object store reports no limit: no blocks, or over UnlimitedBytes.
+func (d *directory) GetFreeBytes() (int64, error) {
+	var statistics unix.Statfs_t
+	if err := unix.Statfs(d.root, &statistics); err != nil {
+		return 0, fmt.Errorf("read the free space of %s: %w", d.root, err)
+	}
+	blockBytes := max(1, statistics.Frsize)
+	if statistics.Blocks == 0 || statistics.Bavail > uint64(UnlimitedBytes/blockBytes) {
+		return UnlimitedBytes, nil
+	}
+	return int64(statistics.Bavail) * blockBytes, nil
+}

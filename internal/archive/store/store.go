@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 )
@@ -15,6 +16,9 @@ const (
 	// maxReadBytes limits the memory that one response or file can take. The largest file of an archive has about 30 MiB.
 	maxReadBytes = 128 << 20
 )
+
+// UnlimitedBytes is a result of Store.GetFreeBytes.
+const UnlimitedBytes = math.MaxInt64
 
 var errTooLarge = fmt.Errorf("it is too large: the limit of one read is %d bytes", maxReadBytes)
 
@@ -43,6 +47,8 @@ type Store interface {
 	List(prefix, token string) (files []File, nextToken string, err error)
 	// Delete removes the files that exist among names, in no particular order and not atomically.
 	Delete(names ...string) error
+	// GetFreeBytes returns the space that is left for puts, or UnlimitedBytes if the store does not report it.
+	GetFreeBytes() (int64, error)
 }
 
 // VisitFiles passes visit each file whose name starts with prefix, in no particular order, until that returns an error.

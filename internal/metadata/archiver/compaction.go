@@ -74,11 +74,13 @@ func (s *shipment) getSparsePacks() map[archive.FileID]bool {
 	survey.lock.Acquire(1, sched.Forever)
 	defer survey.lock.Release(1)
 	if survey.takenAt == 0 || runtime.Now()-survey.takenAt >= getPruneInterval(s.round.keep) {
-		var err error
-		if survey.sparsePacks, err = archive.FindSparsePacks(s.round.target, s.round.base); err != nil {
+		sparsePacks, postponedCount, err := archive.FindSparsePacks(s.round.target, s.round.base)
+		if err != nil {
 			s.Logger.Warn("finding the sparse packs of the archive failed", "error", err)
+		} else if postponedCount > 0 {
+			s.Logger.Warn("deleted bodies stay in the archive, which lacks the space to copy the live ones from their packs", "pack_count", postponedCount)
 		}
-		survey.takenAt = runtime.Now()
+		survey.sparsePacks, survey.takenAt = sparsePacks, runtime.Now()
 	}
 	return survey.sparsePacks
 }

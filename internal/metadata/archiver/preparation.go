@@ -47,6 +47,11 @@ func PrepareArchive(endpoint rpc.Endpoint, current *clustermap.Map, settings clu
 	if err != nil {
 		return 0, nil, err
 	}
+	// Before ClaimVersion no reply has a policy. A new archive has the nonce as its ID.
+	isEarlier := reply.ArchiveID != nonce && (current.Backup == nil || current.Backup.Settings.ArchiveID != reply.ArchiveID)
+	if isEarlier && current.ClusterVersion < archive.ClaimVersion {
+		return reply.ArchiveID, &archive.Policy{}, nil
+	}
 	return reply.ArchiveID, reply.Policy, nil
 }
 

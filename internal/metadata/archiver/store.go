@@ -135,3 +135,7 @@ func (b *boundedStore) Delete(names ...string) error {
 	_, err := callStore(b, "the files to delete", func() (any, error) { return nil, b.store.Delete(names...) })
 	return err
 }
+
+func (b *boundedStore) GetFreeBytes() (int64, error) {
+	return callStore(b, "the free space", b.store.GetFreeBytes)
+}

@@ -10,6 +10,9 @@ import (
 
 // CheckContract tests an empty store against the documentation of store.Store.
 func CheckContract(t *testing.T, tested store.Store) {
+	freeBytes, err := tested.GetFreeBytes()
+	require.NoError(t, err)
+	require.Greater(t, freeBytes, int64(1<<20))
 	names := []string{"a-b", "a/b/c", "a/d", "a0", "b/e"}
 	for _, name := range names {
 		require.NoError(t, tested.Put(name, []byte("first")))
@@ -28,7 +31,7 @@ func CheckContract(t *testing.T, tested store.Store) {
 		require.ErrorIs(t, err, store.ErrTruncated)
 		require.ErrorContains(t, err, "a/d")
 	}
-	_, err := tested.Get("c/absent", 0, 0)
+	_, err = tested.Get("c/absent", 0, 0)
 	require.ErrorIs(t, err, store.ErrNotFound)
 	require.ErrorContains(t, err, "c/absent")
 	for _, name := range []string{"", "../outside", "/absolute", "a//b", "a/.hidden"} {

@@ -92,6 +92,9 @@ func (m *Memory) Delete(names ...string) error {
 	return nil
 }
 
+// GetFreeBytes implements store.Store.
+func (*Memory) GetFreeBytes() (int64, error) { return store.UnlimitedBytes, nil }
+
 // Clone returns a store with the present files of m.
 func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()
@@ -138,3 +141,6 @@ func (i Interceptor) Delete(names ...string) error {
 	}
 	return nil
 }
+
+// GetFreeBytes implements store.Store, without Intercept.
+func (i Interceptor) GetFreeBytes() (int64, error) { return i.Store.GetFreeBytes() }
