@@ -12,7 +12,6 @@ A download that has sent bytes still gives the lookup 12 s of its own, since cut
 
 **Cost.** One reading of the clock for each download that is not in the gateway's cache. After a read that has timed out, the lookup has 2 s, so a relocation beside a handoff can give 503.
 
-**What remains.** The request's first lookup has its own 12 s, and the storage client takes no deadline from its caller.
-So a request whose lookup succeeds late in one fault, and whose read then meets another, can still exceed 12 s. That is from reading.
+A slow first lookup still adds to the read's time: that is bug 1450.
 
 **Test.** `TestCopyWhoseGatewayIsCutOffAfterItsLookupFailsAtItsDeadline`.
