@@ -2,15 +2,22 @@ package mutants
 
 func init() {
 	const (
-		adoption    = "cluster/clustermap/adoption.go"
-		holdersTest = "TestAcceptedLossRecordsTheHoldersOfAMovedVolume"
+		plan    = "backend/recovery/plan.go"
+		rewrite = "backend/replication/rewrite.go"
 	)
-	registerMutants(
-		newMutant(32, "a recovery keeps the emptied replicas of a moved volume", adoption, "if len(substitutes) == 0 {", "if true {").
-			setTest("internal/cluster/clustermap", holdersTest),
-		newMutant(32, "a recovery replaces an absent replica by a partial copy", adoption, "(!isAbsent || !hasListedHolder)", "(true || !isAbsent || !hasListedHolder)").
-			setTest("internal/cluster/clustermap", holdersTest),
-		newMutant(32, "a recovery keeps absent witnesses", "cluster/witness/publisher.go", " && listed.BootID != clustermap.AbsentBootID", "").
-			setTest("internal/cluster/witness", "TestAbsentServerIsNoWitnessUntilItRegisters"),
-	)
+	register := func(testName string, m mutant) { registerMutants(m.setTest("internal/backend", testName)) }
+
+	register("TestMergedDisksThatLackAWriteAreRefusedUntilARecovery", newMutant(32, "a recovery is applied at every start", rewrite,
+		"stored.Version >= recovery.Layout.Version", "false"))
+	register("TestRecoveredServersWaitForEveryDiskOfThePlan", newMutant(32, "an empty disk replaces a source of a recovery", rewrite,
+		"return !membership.HasCaughtUp && slices", "return false && slices"))
+	register("TestRecoveryIncludesASourceThatServesNoSlot", newMutant(32, "a recovery omits the source of a switch", plan,
+		"(epoch <= importedEpoch || isFormat5)", "(true || epoch <= importedEpoch || isFormat5)"))
+	register("TestRecoveryKeepsTheKeysOfServersThatHaveReplacedAllOthers", newMutant(32, "a recovery follows a stale layout", plan,
+		"disk.Layout.Version > newest.Version", "disk.Layout.Version < newest.Version"))
+	register("TestRecoveryNeedsEveryServerOfTheNewestLayout", newMutant(32, "a recovery omits a server that has slots", plan,
+		"newest.CountSlots(index) > 0 &&", "newest.CountSlots(index) < 0 &&"))
+	register("TestRecoveryRefusesDisksOfTwoHistories", newMutant(32, "a recovery merges two histories", plan, "&& report.HasDivergedFrom(peer)", "&& false"))
+	register("TestMergeIsApprovedForOneCatchUp", newMutant(24, "two empty disks merge without an operator", "backend/replication/catchup.go",
+		"r.isMergeApproved.Load() && hasUsedDisk", "hasUsedDisk"))
 }
