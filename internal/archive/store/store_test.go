@@ -79,7 +79,10 @@ func TestVisitFilesReadsEveryPage(t *testing.T) {
 	root, memory := t.TempDir(), storetest.NewMemory()
 	var expected []store.File
 	for index := range 2000 {
-		expected = append(expected, store.File{Name: fmt.Sprintf("a-%04d", index)})
+		// The first page ends within a subdirectory. In the order of names, "a-1/" precedes "a-10".
+		name := fmt.Sprintf([]string{"a-%d/b/%04d", "a-%d0%04d"}[index%800/600], index/800, index)
+		expected = append(expected, store.File{Name: name})
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(root, name)), 0o700))
 		require.NoError(t, memory.Put(expected[index].Name))
 		require.NoError(t, os.WriteFile(filepath.Join(root, expected[index].Name), nil, 0o600))
 	}
