@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,8 @@ type ownershipManager struct {
 	startedAt    time.Duration
 	// growthLimit is nil until the weightManager's first poll.
 	growthLimit atomic.Pointer[clustermap.GrowthLimit]
+	// sealErrors holds, by IncarnationID, the last error of each seal that is being retried.
+	sealErrors sync.Map
 
 	// Only the commit goroutine uses these fields.
 	assignAt     time.Duration // No shard is assigned before this time.
@@ -154,9 +157,11 @@ func (o *ownershipManager) startSeal(member clustermap.Member, reason string) {
 			result, err := o.sealLog(member)
 			if err != nil {
 				logger.Warn("seal failed and will be retried", "error", err)
+				o.sealErrors.Store(incarnation, err)
 				o.runtime.Sleep(o.options.getTickInterval() / 4)
 				continue
 			}
+			o.sealErrors.Delete(incarnation)
 			sealTime := o.runtime.Now()
 			o.maps.submitUntilEnd(func(draft *clustermap.Draft) {
 				draft.SealMember(incarnation, result.End, result.Checkpoints)
@@ -171,6 +176,14 @@ func (o *ownershipManager) startSeal(member clustermap.Member, reason string) {
 			return
 		}
 	})
+}
+
+// getSealError returns the MemberStatus.SealError of incarnation.
+func (o *ownershipManager) getSealError(incarnation clustermap.IncarnationID) string {
+	if err, hasFailed := o.sealErrors.Load(incarnation); hasFailed && o.endpoint.GetClusterVersion().IsActive(13) {
+		return fmt.Sprint(err)
+	}
+	return ""
 }
 
 // sealLog accepts any remains of a log that precedes an accepted loss (R32).

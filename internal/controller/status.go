@@ -46,7 +46,7 @@ func (t *term) describeMembers(current *clustermap.Map) []controllerrpc.MemberSt
 		members = append(members, controllerrpc.MemberStatus{
 			Member: member, ShardCount: shardCounts[member.Incarnation], MovingShardCount: movingCounts[member.Incarnation],
 			Utilization: observed.Utilization, LeaseAge: observed.LeaseAge, Reachable: observed.State.IsReachable(),
-			LatePingRatio: latencies[member.Incarnation].total.getLateRatio(),
+			LatePingRatio: latencies[member.Incarnation].total.getLateRatio(), SealError: t.ownership.getSealError(member.Incarnation),
 		})
 	}
 	slices.SortStableFunc(members, func(left, right controllerrpc.MemberStatus) int {

@@ -297,6 +297,8 @@ type MemberStatus struct {
 	Utilization float64
 	// StopRisk states why the server should not be stopped now, or is empty if that is safe.
 	StopRisk string
+	// SealError is the error of the last attempt to seal the member's log, or is empty if none has failed.
+	SealError string `msg:",omitempty" since:"13"`
 }
 
 // GatewayStatus is the state of one gateway.

@@ -1716,35 +1716,53 @@ func (z *MemberReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MemberStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "Member"
-	o = append(o, 0x88, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
-	o, err = z.Member.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Member")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.SealError == "" {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
-	// string "ShardCount"
-	o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.ShardCount)
-	// string "MovingShardCount"
-	o = append(o, 0xb0, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.MovingShardCount)
-	// string "LeaseAge"
-	o = append(o, 0xa8, 0x4c, 0x65, 0x61, 0x73, 0x65, 0x41, 0x67, 0x65)
-	o = msgp.AppendDuration(o, z.LeaseAge)
-	// string "Reachable"
-	o = append(o, 0xa9, 0x52, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
-	o = msgp.AppendBool(o, z.Reachable)
-	// string "LatePingRatio"
-	o = append(o, 0xad, 0x4c, 0x61, 0x74, 0x65, 0x50, 0x69, 0x6e, 0x67, 0x52, 0x61, 0x74, 0x69, 0x6f)
-	o = msgp.AppendFloat64(o, z.LatePingRatio)
-	// string "Utilization"
-	o = append(o, 0xab, 0x55, 0x74, 0x69, 0x6c, 0x69, 0x7a, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendFloat64(o, z.Utilization)
-	// string "StopRisk"
-	o = append(o, 0xa8, 0x53, 0x74, 0x6f, 0x70, 0x52, 0x69, 0x73, 0x6b)
-	o = msgp.AppendString(o, z.StopRisk)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Member"
+		o = append(o, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
+		o, err = z.Member.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Member")
+			return
+		}
+		// string "ShardCount"
+		o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.ShardCount)
+		// string "MovingShardCount"
+		o = append(o, 0xb0, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.MovingShardCount)
+		// string "LeaseAge"
+		o = append(o, 0xa8, 0x4c, 0x65, 0x61, 0x73, 0x65, 0x41, 0x67, 0x65)
+		o = msgp.AppendDuration(o, z.LeaseAge)
+		// string "Reachable"
+		o = append(o, 0xa9, 0x52, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
+		o = msgp.AppendBool(o, z.Reachable)
+		// string "LatePingRatio"
+		o = append(o, 0xad, 0x4c, 0x61, 0x74, 0x65, 0x50, 0x69, 0x6e, 0x67, 0x52, 0x61, 0x74, 0x69, 0x6f)
+		o = msgp.AppendFloat64(o, z.LatePingRatio)
+		// string "Utilization"
+		o = append(o, 0xab, 0x55, 0x74, 0x69, 0x6c, 0x69, 0x7a, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendFloat64(o, z.Utilization)
+		// string "StopRisk"
+		o = append(o, 0xa8, 0x53, 0x74, 0x6f, 0x70, 0x52, 0x69, 0x73, 0x6b)
+		o = msgp.AppendString(o, z.StopRisk)
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "SealError"
+			o = append(o, 0xa9, 0x53, 0x65, 0x61, 0x6c, 0x45, 0x72, 0x72, 0x6f, 0x72)
+			o = msgp.AppendString(o, z.SealError)
+		}
+	}
 	return
 }
 
@@ -1814,6 +1832,12 @@ func (z *MemberStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "StopRisk")
 				return
 			}
+		case "SealError":
+			z.SealError, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SealError")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1828,7 +1852,7 @@ func (z *MemberStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MemberStatus) Msgsize() (s int) {
-	s = 1 + 7 + z.Member.Msgsize() + 11 + msgp.IntSize + 17 + msgp.IntSize + 9 + msgp.DurationSize + 10 + msgp.BoolSize + 14 + msgp.Float64Size + 12 + msgp.Float64Size + 9 + msgp.StringPrefixSize + len(z.StopRisk)
+	s = 1 + 7 + z.Member.Msgsize() + 11 + msgp.IntSize + 17 + msgp.IntSize + 9 + msgp.DurationSize + 10 + msgp.BoolSize + 14 + msgp.Float64Size + 12 + msgp.Float64Size + 9 + msgp.StringPrefixSize + len(z.StopRisk) + 10 + msgp.StringPrefixSize + len(z.SealError)
 	return
 }
 

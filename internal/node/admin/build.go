@@ -131,8 +131,11 @@ func (s *Status) addOwnership(controller *controllerrpc.Status) {
 		node.Metadata.ShardCount += member.ShardCount
 		node.Metadata.MovingShardCount += member.MovingShardCount
 		node.Metadata.Isolated, node.Metadata.Slow, node.Metadata.LatePingRatio = member.Member.Isolated, member.Member.Slow, member.LatePingRatio
+		node.Metadata.sealError = cmp.Or(member.SealError, node.Metadata.sealError)
 		switch {
 		case node.State != StateReady:
+		case member.SealError != "":
+			node.State, node.Detail = StateNotReady, "the log of its previous incarnation is not sealed"
 		case !member.Reachable:
 			node.State, node.Detail = StateNotReady, detailUnreachableByController
 		case member.Member.Isolated:

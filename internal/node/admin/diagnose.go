@@ -128,7 +128,7 @@ func (s *Status) addShardProblems() {
 	}
 	unavailableCount, releasingCount, isAffected := 0, 0, map[string]bool{}
 	for _, shard := range s.Shards {
-		if shard.State == ShardUnassigned || shard.State == ShardOpening || !s.FindNode(shard.Owner).IsRunning() {
+		if owner := s.FindNode(shard.Owner); shard.State == ShardUnassigned || shard.State == ShardOpening || !owner.IsRunning() || owner.hasSealError() {
 			unavailableCount++
 			isAffected[shard.Owner] = true
 		} else if shard.State == ShardReleasing {
@@ -143,6 +143,8 @@ func (s *Status) addShardProblems() {
 		s.addProblem(KindShardsMoving, nil, "%d of %d shards are moving to another owner", releasingCount, len(s.Shards))
 	}
 }
+
+func (n *NodeStatus) hasSealError() bool { return n.Metadata != nil && n.Metadata.sealError != "" }
 
 func (n *NodeStatus) isSlow() bool { return n.Metadata != nil && n.Metadata.Slow && n.IsRunning() }
 
@@ -308,8 +310,14 @@ func (s *Status) addDiskProblems() {
 	})
 }
 
-// addOwnerProblems gives the cause for a shard that does not open, and for keys that fail while every node is ready.
+// addOwnerProblems gives the cause for a shard that does not open or move, and for keys that fail while every node is ready.
 func (s *Status) addOwnerProblems(nodes []nodeSnapshot) {
+	if s.FindProblem(KindBackendUnavailable) != nil {
+		return
+	}
+	if names := s.listNodeNames((*NodeStatus).hasSealError); len(names) > 0 {
+		s.addProblem(KindOwnerErrors, names, "the takeover from %s fails: %s", formatNames(names), redactFailure(s.FindNode(names[0]).Metadata.sealError))
+	}
 	var names []string
 	var firstFailure string
 	for _, node := range nodes {
@@ -317,7 +325,7 @@ func (s *Status) addOwnerProblems(nodes []nodeSnapshot) {
 			names, firstFailure = append(names, node.Name), cmp.Or(firstFailure, node.owner.RecentFailure)
 		}
 	}
-	if len(names) > 0 && s.FindProblem(KindBackendUnavailable) == nil {
+	if len(names) > 0 {
 		s.addProblem(KindOwnerErrors, names, "%s had errors in the last 5 s: %s", formatNames(names), redactFailure(firstFailure))
 	}
 }

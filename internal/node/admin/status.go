@@ -140,6 +140,8 @@ type MetadataStatus struct {
 	LatePingRatio float64 `json:"late_ping_ratio"`
 	// UnprotectedAnswers counts the answers of the incarnation that too few witnesses had recorded (R35).
 	UnprotectedAnswers uint64 `json:"unprotected_answers"`
+	// sealError is set while the controller fails to seal the log of one of the server's incarnations.
+	sealError string
 }
 
 // StorageStatus is the state of a storage server that the map lists.

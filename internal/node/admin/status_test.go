@@ -106,6 +106,11 @@ func TestStatusNamesEachFaultAndRefusesTheStopsThatItMakesUnsafe(t *testing.T) {
 			func(f *fixture) { f.getNode("metadata-2").owner.RecentFailure = "request failed: decode run" },
 			[]ProblemKind{KindOwnerErrors}, "metadata-2 had errors in the last 5 s: request failed: decode run", nil,
 		},
+		"seal of a restarted server that waits": {
+			func(f *fixture) { f.controller.Members[1].SealError = `read "log": run 'tenure witness waive'` },
+			[]ProblemKind{KindShardsUnavailable, KindNodeNotReady, KindOwnerErrors},
+			"the takeover from metadata-2 fails: read [redacted]: run 'tenure witness waive'", nil,
+		},
 		"server errors": {
 			func(f *fixture) { f.getNode("gateway-1").report.Traffic.Operations[1].ServerErrorCount = 10_500 },
 			[]ProblemKind{KindServerErrors}, "5% of the requests of the last 10 s failed with a server error, most of them GetObject", nil,
