@@ -58,6 +58,21 @@ func (g *Gateway) IsRevoked(authorization clustermap.Authorization, required clu
 	return authorization.MapVersion != 0 && g.watcher.GetMap().IsRevoked(authorization, required, name.Bucket, name.Key)
 }
 
+// IsExpired reports whether a sender's credentials have ended. expiresAt is their end under the map of authorization, in Unix milliseconds, or 0.
+// A later update or rotation of the access key replaces it, in either direction.
+func (g *Gateway) IsExpired(accessKeyID string, authorization clustermap.Authorization, expiresAt int64) bool {
+	if current := g.watcher.GetMap(); current.MayRevoke(authorization) && authorization.Job == "" {
+		switch key := current.FindAccessKey(accessKeyID); {
+		case key == nil: // The decider refuses a revoked secret (R30).
+		case key.GetSecret().GetID(key.ID) == authorization.SecretID:
+			expiresAt = key.ExpiresAt
+		case key.Previous != nil && key.Previous.GetID(key.ID) == authorization.SecretID:
+			expiresAt = key.GetPreviousSecretExpiry()
+		}
+	}
+	return expiresAt != 0 && g.endpoint.Runtime.GetWallTime().UnixMilli() >= expiresAt
+}
+
 // findPermission returns the version of a map for which isPermitted is true, or 0. Owners check no expiry time, so it trusts a
 // positive result only from a recent map, and a negative one only from a fresh map. It holds the request until it has one.
 func (g *Gateway) findPermission(isPermitted func(*clustermap.Map) bool) (clustermap.Version, error) {

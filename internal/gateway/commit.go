@@ -60,8 +60,10 @@ type pendingWrite struct {
 	needsCRCs bool
 	// denial is the Denial of the request's Caller.
 	denial error
-	// expiresAt is the ExpiresAt of that Caller, if the gateway receives a body after the authorization.
+	// expiresAt is the ExpiresAt of that Caller.
 	expiresAt int64
+	// receivesBody is set if the gateway receives a body after the authorization.
+	receivesBody bool
 	// startProgress is the StartProgress of a completion, until its first comparison has called it.
 	startProgress func()
 }
@@ -110,9 +112,7 @@ func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operatio
 	}}
 	write.request.Key, write.request.Write, write.request.Client, write.request.Authorization = input.Key, &write.Write, input.Client, input.Authorization
 	write.request.ReplyStorage = &write.reply
-	if operation == metadatarpc.OperationPut || operation == metadatarpc.OperationPutPart {
-		write.expiresAt = input.ExpiresAt
-	}
+	write.expiresAt, write.receivesBody = input.ExpiresAt, operation == metadatarpc.OperationPut || operation == metadatarpc.OperationPutPart
 	write.Object.Creator.ID = g.deriveRequestID(input, scope)
 	if scope.part.UploadID != "" {
 		write.Details = &metadatarpc.WriteDetails{UploadID: scope.part.UploadID, PartNumber: scope.part.PartNumber}
@@ -163,7 +163,7 @@ func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int
 // A put first runs it with mustNotWait, so a step that may wait must return errMustWait then.
 func (g *Gateway) commitWrite(write *pendingWrite) (metadatarpc.Outcome, error) {
 	// With hasFirstResult, the write was sent before the expiry.
-	if write.expiresAt != 0 && write.denial == nil && !write.hasFirstResult && g.endpoint.Runtime.GetWallTime().UnixMilli() >= write.expiresAt {
+	if write.receivesBody && write.denial == nil && !write.hasFirstResult && g.IsExpired(write.AccessKeyID, write.request.Authorization, write.expiresAt) {
 		write.denial = object.ErrCredentialsExpired
 	}
 	if write.mustNotWait && (write.turn != nil || write.isRefused()) {

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -61,4 +62,39 @@ func TestRevocationEndsDownloadsInProgress(t *testing.T) {
 		require.ErrorIs(t, getError(reader.Read(make([]byte, 1))), object.ErrAccessRevoked)
 		require.ErrorIs(t, getError(io.Copy(io.Discard, reader)), object.ErrAccessRevoked)
 	})
+}
+
+func TestPutUsesTheExpiryThatItsAccessKeyHasAfterTheBody(t *testing.T) {
+	for name, test := range map[string]struct {
+		// lifetime is the key's when the put begins, or 0. The body lasts longer.
+		lifetime time.Duration
+		update   func(key *clustermap.AccessKey, now int64)
+		expected error
+	}{
+		"earlier expiry": {0, func(key *clustermap.AccessKey, now int64) { key.ExpiresAt = now }, object.ErrCredentialsExpired},
+		"renewal":        {time.Second, func(key *clustermap.AccessKey, _ int64) { key.ExpiresAt = 0 }, nil},
+		"ended overlap":  {0, func(key *clustermap.AccessKey, now int64) { rotateSecret(key, now) }, object.ErrCredentialsExpired},
+		"open overlap":   {0, func(key *clustermap.AccessKey, now int64) { rotateSecret(key, now+time.Hour.Milliseconds()) }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				key := newRunnerKey("first", "", true)
+				if test.lifetime != 0 {
+					key.ExpiresAt = f.process.GetWallTime().Add(test.lifetime).UnixMilli()
+				}
+				put := newAuthorizedPut("key", "request", f.authorizeKey(key))
+				put.AccessKeyID, put.ExpiresAt = key.ID, key.ExpiresAt
+				put.Body = delayedBody{put.Body, sync.OnceFunc(func() {
+					test.update(&key, f.process.GetWallTime().UnixMilli())
+					f.authorizeKey(key)
+					f.Sleep(2 * time.Second)
+				})}
+				require.ErrorIs(t, getError(f.PutObject(put)), test.expected)
+			})
+		})
+	}
+}
+
+func rotateSecret(key *clustermap.AccessKey, overlapEnd int64) {
+	key.Previous, key.PreviousExpiresAt, key.Salt = new(key.GetSecret()), overlapEnd, []byte("second")
 }

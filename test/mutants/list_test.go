@@ -178,8 +178,10 @@ func listDataMutants() []mutant {
 			setTest("internal/gateway", "TestReaderFollowsRelocation"),
 		newMutant(30, "a download ignores a revocation", "gateway/read.go", "if r.authorization.MapVersion == 0 {", "if true {").
 			setTest("internal/gateway", "TestRevocationEndsDownloadsInProgress"),
-		newMutant(30, "a body may end after an expiry", "gateway/commit.go", "write.expiresAt = input.ExpiresAt", "write.expiresAt = 0").
+		newMutant(30, "a body may end after an expiry", "gateway/commit.go", "if write.receivesBody && ", "if false && ").
 			setTest("internal/gateway", "TestPutWhoseBodyEndsAfterTheExpiryOnlyQueriesItsOutcome"),
+		newMutant(30, "a request ignores a change of its expiry", "gateway/access.go", "current.MayRevoke(authorization) && ", "false && ").
+			setTest("internal/gateway", "TestPutUsesTheExpiryThatItsAccessKeyHasAfterTheBody"),
 		newMutant(19, "a reader does not follow a relocation", "gateway/read.go", "case slices.Equal(current.Pieces, r.version.Pieces):", "case slices.Equal(current.Pieces, current.Pieces):").
 			setTest("internal/gateway", "TestReaderFollowsRelocation"),
 		newMutant(19, "expiry deletes any version", "metadata/maintenance.go",

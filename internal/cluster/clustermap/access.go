@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -22,6 +23,11 @@ func (k *AccessKey) FindPreviousSecret(nowMilliseconds int64) *Secret {
 		return nil
 	}
 	return k.Previous
+}
+
+// GetPreviousSecretExpiry returns the Unix milliseconds at which the overlap of k.Previous ends, or the key expires if that is earlier.
+func (k *AccessKey) GetPreviousSecretExpiry() int64 {
+	return min(cmp.Or(k.ExpiresAt, k.PreviousExpiresAt), k.PreviousExpiresAt)
 }
 
 // IsPublic reports whether the object with the given key can be read without credentials.

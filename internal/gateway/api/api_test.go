@@ -56,6 +56,10 @@ func (s *stubStore) IsRevoked(clustermap.Authorization, clustermap.Permission, o
 	return s.isRevoked
 }
 
+func (*stubStore) IsExpired(_ string, _ clustermap.Authorization, expiresAt int64) bool {
+	return expiresAt != 0 && time.Now().UnixMilli() >= expiresAt
+}
+
 func (*stubStore) GetBucket(name string) (*clustermap.Bucket, error) {
 	return &clustermap.Bucket{Name: name}, nil
 }

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
@@ -33,7 +32,7 @@ type Principal struct {
 	session *jobSession
 	// authorization lets the process that decides a request detect a later revocation (R30).
 	authorization clustermap.Authorization
-	// expiresAt is the end of the sender's credentials in Unix milliseconds, or 0.
+	// expiresAt is the end of the sender's credentials in Unix milliseconds, or 0, as of the authentication.
 	expiresAt int64
 }
 
@@ -106,8 +105,7 @@ func (r *Request) Authenticate(id, sessionToken []byte, now time.Time, isProved 
 			return r.acceptSecret(secret, key.ExpiresAt, version, now)
 		}
 		if previous := key.FindPreviousSecret(now.UnixMilli()); previous != nil && isProved(Secret{service: s, key: key, stored: *previous}) {
-			expiresAt := min(cmp.Or(key.ExpiresAt, key.PreviousExpiresAt), key.PreviousExpiresAt)
-			return r.acceptSecret(Secret{service: s, key: key, stored: *previous}, expiresAt, version, now)
+			return r.acceptSecret(Secret{service: s, key: key, stored: *previous}, key.GetPreviousSecretExpiry(), version, now)
 		}
 		if isFresh {
 			return ErrWrongSecret

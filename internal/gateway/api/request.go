@@ -96,7 +96,7 @@ func (r *Request) AdmitMemory(smallKind, largeKind admission.Kind) error {
 // decidePermission sets r.decision, unless it returns a retryable error. It waits only for a download without a grant.
 func (r *Request) decidePermission(required clustermap.Permission, name object.Name) error {
 	decided := &r.decision
-	if expiresAt := r.principal.expiresAt; expiresAt != 0 && r.service.runtime.GetWallTime().UnixMilli() >= expiresAt {
+	if sender := &r.principal; sender.authorization.MapVersion != 0 && r.service.store.IsExpired(sender.key.ID, sender.authorization, sender.expiresAt) {
 		*decided = decision{required: required, name: name, authorization: r.principal.authorization, denial: object.ErrCredentialsExpired}
 		return nil
 	}

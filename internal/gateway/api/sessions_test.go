@@ -32,6 +32,8 @@ func (s *roleStore) ReloadRole(name string) (*clustermap.Role, clustermap.Versio
 	return s.FindRole(name)
 }
 
+func (*roleStore) IsExpired(string, clustermap.Authorization, int64) bool { return false }
+
 func newRoleService() (*api.Service, *roleStore) {
 	role := &clustermap.Role{
 		Name: "ci", Nonce: 1, Subjects: []string{"*"}, MaxSessionDuration: time.Hour,

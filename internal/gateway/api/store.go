@@ -34,6 +34,8 @@ type accessStore interface {
 	FindPublicPrefix(name object.Name) (clustermap.Version, error)
 	// IsRevoked uses a map that is at least as new as every earlier result of GetBucket and ListBuckets.
 	IsRevoked(authorization clustermap.Authorization, required clustermap.Permission, name object.Name) bool
+	// IsExpired reports whether credentials that end at expiresAt under the map of authorization have ended under the gateway's map. It never waits.
+	IsExpired(accessKeyID string, authorization clustermap.Authorization, expiresAt int64) bool
 	// CheckOutcome returns write.Denial unless the request's ID has an outcome for the operation, which writes one key.
 	CheckOutcome(write *object.Write, operation object.OperationName, part object.PartName) error
 }

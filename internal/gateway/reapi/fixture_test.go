@@ -55,6 +55,10 @@ func (*memoryStore) FindKnownBucket(string) *clustermap.Bucket {
 	return &clustermap.Bucket{WriteRules: []clustermap.WriteRule{{Kind: clustermap.RuleBazelCache}}}
 }
 
+func (*memoryStore) IsExpired(_ string, _ clustermap.Authorization, expiresAt int64) bool {
+	return expiresAt != 0 && time.Now().UnixMilli() >= expiresAt
+}
+
 func (*memoryStore) FindPublicPrefix(object.Name) (clustermap.Version, error) { return 0, nil }
 
 func (m *memoryStore) GetClusterTime() (now clustermap.ClusterTime) {

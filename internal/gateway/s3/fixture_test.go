@@ -112,6 +112,10 @@ func (*memoryStore) FindKnownBucket(string) *clustermap.Bucket { return nil }
 
 func (*memoryStore) GetClusterTime() clustermap.ClusterTime { return 0 }
 
+func (*memoryStore) IsExpired(_ string, _ clustermap.Authorization, expiresAt int64) bool {
+	return expiresAt != 0 && time.Now().UnixMilli() >= expiresAt
+}
+
 func (*memoryStore) IsRevoked(clustermap.Authorization, clustermap.Permission, object.Name) bool {
 	return false
 }
