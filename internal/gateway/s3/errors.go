@@ -106,7 +106,8 @@ var storeErrors = []struct {
 		"A content-addressed rule requires that the key's last segment is the SHA-256 of the body, in lower-case hexadecimal.").setReason(traffic.RefusalWriteRule)},
 	{object.ErrConditionRequired, newError(403, "AccessDenied", "A write rule requires If-None-Match: *, or If-Match with an ETag, for the key.").
 		setReason(traffic.RefusalWriteRule)},
-	{object.ErrCredentialsExpired, newError(403, "AccessDenied", "The credentials expired while the request was in progress.")},
+	// SDKs retry this code, with refreshed credentials and the same request ID.
+	{object.ErrCredentialsExpired, newError(403, "RequestTimeout", "The credentials expired while the request was in progress.")},
 	{object.ErrAccessRevoked, newError(403, "AccessDenied", "The access key, the role, its grant or the public prefix has been revoked.")},
 	{object.ErrQuotaExceeded, newError(403, "QuotaExceeded", "The write would exceed the bucket's quota. "+
 		"Delete objects, abort unfinished multipart uploads, or ask an administrator to raise it.").setReason(traffic.RefusalQuota)},
