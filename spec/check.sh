@@ -237,6 +237,12 @@ check_rollback() {
 		check_case rollback holds_acknowledged_writes "MUTANT_$mutant" LAST_BOOT_ID=2
 	done
 	check_case rollback obeys_every_answer MUTANT_WAIVER_OVERRIDES_ANSWER WRONG_OPERATOR LAST_BOOT_ID=2
+	check_case rollback pass ABSENT_COUNT=2 LAST_BOOT_ID=2 SERVER_COUNT=1
+	check_large_case rollback pass ABSENT_COUNT=2 LAST_BOOT_ID=2
+	check_large_case rollback pass ABSENT_COUNT=1 LAST_BOOT_ID=2
+	for mutant in COMMIT_COUNTS_ABSENT CHECK_COUNTS_ABSENT CHECK_OMITS_REGISTERED REGISTRATION_UNRECORDED; do
+		check_case rollback holds_acknowledged_writes "MUTANT_$mutant" ABSENT_COUNT=2 LAST_BOOT_ID=2 SERVER_COUNT=1
+	done
 	# Faults that R32 does not cover.
 	for mutant in COMMIT_TIMEOUT SILENT_WITNESSES_SHARE_A_HOST WITNESS_ROLLED_BACK; do
 		check_case rollback holds_acknowledged_writes "PROBE_$mutant" LAST_BOOT_ID=2

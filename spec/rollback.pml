@@ -11,6 +11,9 @@
  *
  * Records only grow, so one step writes or reads them for all witnesses: a round counts from its end, and a check from its start.
  *
+ * The last ABSENT_COUNT witnesses are absent since a recovery, and count in no quorum until the disk has the map of their registration.
+ * They may run before that. One step writes that map and its records, since publication.pml covers their order.
+ *
  * The PROBE_ cases are the limits of the fault model, which docs/guarantees.md states. Map positions are further evidence, and are omitted.
  */
 
@@ -23,16 +26,38 @@
 #ifndef LAST_BOOT_ID
 #define LAST_BOOT_ID 3
 #endif
+#ifndef ABSENT_COUNT
+#define ABSENT_COUNT 0
+#endif
+#ifndef SERVER_COUNT
 #define SERVER_COUNT 2
+#endif
+#define REGISTRATION (1 << WRITE_COUNT)
+#define PRESENT_COUNT (WITNESS_COUNT - ABSENT_COUNT)
 #define NO_BOOT_ID 0
 
 #define includes(held, expected) (((expected) & ~(held)) == 0)
 #define has_witness(mask, witness) (((mask) >> (witness)) & 1)
 
-#ifdef MUTANT_COMMIT_AWAITS_MINORITY
-#define is_recorded(count) (2 * (count) + 1 >= WITNESS_COUNT)
+/* The witnesses of the map among writes are those below this count. */
+#define count_witnesses(writes) (includes(writes, REGISTRATION) -> WITNESS_COUNT : PRESENT_COUNT)
+
+#ifdef MUTANT_COMMIT_COUNTS_ABSENT
+#define count_commit_witnesses(writes) WITNESS_COUNT
 #else
-#define is_recorded(count) (2 * (count) > WITNESS_COUNT)
+#define count_commit_witnesses(writes) count_witnesses(writes)
+#endif
+#if defined(MUTANT_CHECK_COUNTS_ABSENT)
+#define count_check_witnesses(writes) WITNESS_COUNT
+#elif defined(MUTANT_CHECK_OMITS_REGISTERED)
+#define count_check_witnesses(writes) PRESENT_COUNT
+#else
+#define count_check_witnesses(writes) count_witnesses(writes)
+#endif
+#ifdef MUTANT_COMMIT_AWAITS_MINORITY
+#define has_majority(count, total) (2 * (count) + 1 >= (total))
+#else
+#define has_majority(count, total) (2 * (count) > (total))
 #endif
 #ifdef MUTANT_CHECK_AWAITS_MINORITY
 #define has_quorum(count, total) (2 * (count) + 1 >= (total))
@@ -71,6 +96,10 @@ active proctype environment() {
 		waived_witnesses = (2 * waived_witnesses + 1) % (1 << WITNESS_COUNT);
 		was_operator_wrong = was_operator_wrong || !includes(disk, acknowledged)
 	}
+#if ABSENT_COUNT > 0
+	/* The absent witnesses may also be waived before the others. */
+	:: d_step { includes(disk, acknowledged) -> waived_witnesses = waived_witnesses | (1 << WITNESS_COUNT) - (1 << PRESENT_COUNT) }
+#endif
 #ifdef PROBE_WITNESS_ROLLED_BACK
 	:: record[0] = 0
 #endif
@@ -79,7 +108,7 @@ active proctype environment() {
 
 active [SERVER_COUNT] proctype server() {
 	byte self = _pid - 1, witness, checked_boot_id, answered_witnesses, evidence, unwaived_evidence, count, total, write;
-	bool is_confirmed, has_recorded, holds_acknowledged_writes, obeys_every_answer;
+	bool is_confirmed, is_recorded, has_recorded, holds_acknowledged_writes, obeys_every_answer;
 
 	end: do
 	:: d_step { verified_boot_id[self] != NO_BOOT_ID -> verified_boot_id[self] = NO_BOOT_ID; seen[self] = 0; has_recorded = false }
@@ -101,28 +130,42 @@ active [SERVER_COUNT] proctype server() {
 		atomic {
 			for (witness : 0 .. WITNESS_COUNT - 1) {
 				if
-				:: record[witness] = record[witness] | seen[self]; count++
+				:: record[witness] = record[witness] | seen[self]; count = count + (witness < count_commit_witnesses(seen[self]))
 				:: skip
 				fi
 			}
-			count = (is_recorded(count) -> WITNESS_COUNT : 0); witness = 0
+			is_recorded = has_majority(count, count_commit_witnesses(seen[self])); count = 0; witness = 0
 		}
 		d_step {
 #ifdef MUTANT_EXEMPT_UNTIL_RECORDED
-			has_recorded = has_recorded || is_recorded(count);
+			has_recorded = has_recorded || is_recorded;
 #endif
 			if
 #ifdef PROBE_COMMIT_TIMEOUT
 			:: verified_boot_id[self] == boot_id -> acknowledged = acknowledged | write
 #elif defined(MUTANT_NO_CALL_AFTER_RECORDS)
-			:: is_recorded(count) -> acknowledged = acknowledged | write
+			:: is_recorded -> acknowledged = acknowledged | write
 #else
-			:: is_recorded(count) && verified_boot_id[self] == boot_id -> acknowledged = acknowledged | write
+			:: is_recorded && verified_boot_id[self] == boot_id -> acknowledged = acknowledged | write
 #endif
 			:: else
 			fi;
-			witness = 0; count = 0; write = 0
+			is_recorded = false; write = 0
 		}
+
+#if ABSENT_COUNT > 0
+	/* The registration. The present witnesses are symmetric, so the first majority of them records it. */
+	:: d_step {
+		verified_boot_id[self] == boot_id && !includes(acknowledged, REGISTRATION) ->
+		disk = disk | REGISTRATION; seen[self] = disk; acknowledged = acknowledged | REGISTRATION;
+#ifndef MUTANT_REGISTRATION_UNRECORDED
+		for (witness : 0 .. PRESENT_COUNT / 2) {
+			record[witness] = record[witness] | seen[self]
+		}
+#endif
+		witness = 0
+	}
+#endif
 
 	/* The check of a boot, at a start or later. */
 	:: d_step { verified_boot_id[self] != boot_id -> checked_boot_id = boot_id }
@@ -138,7 +181,7 @@ active [SERVER_COUNT] proctype server() {
 			}
 			witness = 0;
 			if
-			:: verified_boot_id[1 - self] != NO_BOOT_ID -> evidence = evidence | seen[1 - self];
+			:: SERVER_COUNT > 1 && verified_boot_id[1 - self] != NO_BOOT_ID -> evidence = evidence | seen[1 - self];
 #ifdef MUTANT_MEMBER_CONFIRMS_ANY_BOOT
 				is_confirmed = true
 #else
@@ -152,7 +195,7 @@ active [SERVER_COUNT] proctype server() {
 #ifdef MUTANT_RECORDS_READ_BEFORE_BOOT
 			checked_boot_id = boot_id; is_confirmed = false;
 #endif
-			for (witness : 0 .. WITNESS_COUNT - 1) {
+			for (witness : 0 .. count_check_witnesses(disk) - 1) {
 				count = count + has_witness(answered_witnesses, witness);
 				total = total + (has_witness(answered_witnesses, witness) || !has_witness(waived_witnesses, witness))
 			}

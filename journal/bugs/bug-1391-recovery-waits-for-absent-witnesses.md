@@ -10,4 +10,4 @@ Two of three hosts were lost, and `tenure recover --absent` named their servers.
 
 **Cost.** Until the absent servers return, fewer witnesses can notice another rollback. It needs cluster version 13, since all nodes must compute the same witnesses.
 
-**Test.** `TestRecoveryWaitsForNoAbsentWitness` and `TestAbsentServerIsNoWitnessUntilItRegisters`.
+**Test.** `TestRecoveryWaitsForNoAbsentWitness` and `TestAbsentServerIsNoWitnessUntilItRegisters`. `spec/rollback.pml` has the rule, and counterexamples for commits and checks that use different lists.
