@@ -8,7 +8,9 @@ func init() {
 	registerMutants(
 		newMutant(32, "a recovery keeps the emptied replicas of a moved volume", adoption, "if len(substitutes) == 0 {", "if true {").
 			setTest("internal/cluster/clustermap", holdersTest),
-		newMutant(32, "a recovery replaces an absent replica by a partial copy", adoption, "(!isAbsent || !hasListedHolder)", "(true || !isAbsent || !hasListedHolder)").
+		newMutant(32, "a recovery replaces an absent replica by a partial copy", adoption, "&& !hasListedHolder", "&& (true || !hasListedHolder)").
+			setTest("internal/cluster/clustermap", holdersTest),
+		newMutant(27, "a recovery forgets the absent source of a partial copy", adoption, "[]string{volume.Replicas[index].Server}", "nil").
 			setTest("internal/cluster/clustermap", holdersTest),
 		newMutant(32, "a recovery keeps absent witnesses", "cluster/witness/publisher.go", " && listed.BootID != clustermap.AbsentBootID", "").
 			setTest("internal/cluster/witness", "TestAbsentServerIsNoWitnessUntilItRegisters"),

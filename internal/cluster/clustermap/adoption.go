@@ -46,12 +46,23 @@ func (d *Draft) AdoptMovedReplicas(holders VolumeHolders, remainingNames []strin
 		}
 		changed, hasListedHolder := *d.FindVolume(volume.ID), slices.ContainsFunc(holders[volume.ID], volume.RefersTo)
 		changed.Replicas = slices.Clone(volume.Replicas)
+		replaceReplica := func(index int) {
+			changed.Replicas[index], substitutes = Replica{Server: substitutes[0].Name, Disk: substitutes[0].DiskID}, substitutes[1:]
+			changed.State = max(changed.State, VolumeSealed)
+		}
+		var absentIndexes []int
 		for index, replica := range volume.Replicas {
-			// Beside a listed holder, a substitute may be the partial copy of a repair, and an absent disk may have the only complete one.
-			isAbsent := !slices.Contains(remainingNames, replica.Server) && !d.FindStorageServer(replica.Server).Lost
-			if len(substitutes) > 0 && !slices.Contains(holders[volume.ID], replica.Server) && (!isAbsent || !hasListedHolder) {
-				changed.Replicas[index], substitutes = Replica{Server: substitutes[0].Name, Disk: substitutes[0].DiskID}, substitutes[1:]
-				changed.State = max(changed.State, VolumeSealed)
+			if !slices.Contains(remainingNames, replica.Server) && !d.FindStorageServer(replica.Server).Lost {
+				absentIndexes = append(absentIndexes, index)
+			} else if len(substitutes) > 0 && !slices.Contains(holders[volume.ID], replica.Server) {
+				replaceReplica(index)
+			}
+		}
+		// A substitute may be the partial copy of a repair, and an absent disk may have the only complete one (R27).
+		for _, index := range absentIndexes {
+			if len(substitutes) > 0 && !hasListedHolder && changed.CanAddFormerServer() {
+				changed.FormerServers = slices.Concat(changed.FormerServers, []string{volume.Replicas[index].Server})
+				replaceReplica(index)
 			}
 		}
 		d.putVolume(changed)

@@ -12,14 +12,17 @@ import (
 // Unless the map names a holder, the planner takes the emptied replicas for a collected volume while that holder is down.
 func TestAcceptedLossRecordsTheHoldersOfAMovedVolume(t *testing.T) {
 	const sealedID = 1 // Its replicas are on a and b.
-	for name, testCase := range map[string]struct{ holderNames, absentNames, removedNames, expectedNames []string }{
+	for name, testCase := range map[string]struct{ holderNames, absentNames, removedNames, expectedNames, formerNames []string }{
 		"unmoved":                 {holderNames: []string{"a", "b", "d"}, expectedNames: []string{"a", "b"}},
 		"collected":               {expectedNames: []string{"a", "b"}},
 		"one replica moved":       {holderNames: []string{"b", "d"}, expectedNames: []string{"d", "b"}},
 		"both replicas moved":     {holderNames: []string{"d", "e"}, expectedNames: []string{"d", "e"}},
 		"one holder is absent":    {holderNames: []string{"d"}, absentNames: []string{"e"}, expectedNames: []string{"d", "b"}},
 		"a repair was running":    {holderNames: []string{"b", "d"}, absentNames: []string{"a"}, expectedNames: []string{"a", "b"}},
-		"both listed are absent":  {holderNames: []string{"d", "e"}, absentNames: []string{"a", "b"}, expectedNames: []string{"d", "e"}},
+		"both listed are absent":  {holderNames: []string{"d", "e"}, absentNames: []string{"a", "b"}, expectedNames: []string{"d", "b"}, formerNames: []string{"a"}},
+		"source is absent":        {holderNames: []string{"d"}, absentNames: []string{"a", "b"}, expectedNames: []string{"d", "b"}, formerNames: []string{"a"}},
+		"absent beside emptied":   {holderNames: []string{"d"}, absentNames: []string{"a"}, expectedNames: []string{"a", "d"}},
+		"two holders, one absent": {holderNames: []string{"d", "e"}, absentNames: []string{"a"}, expectedNames: []string{"e", "d"}, formerNames: []string{"a"}},
 		"one listed was removed":  {holderNames: []string{"b", "d"}, removedNames: []string{"a"}, expectedNames: []string{"d", "b"}},
 		"both listed are removed": {holderNames: []string{"d", "e"}, removedNames: []string{"a", "b"}, expectedNames: []string{"d", "e"}},
 	} {
@@ -40,6 +43,7 @@ func TestAcceptedLossRecordsTheHoldersOfAMovedVolume(t *testing.T) {
 			})
 			volume := recovered.FindVolume(sealedID)
 			require.Equal(t, testCase.expectedNames, volume.ListServers())
+			require.Equal(t, testCase.formerNames, volume.FormerServers)
 			for _, server := range recovered.StorageServers {
 				require.Equal(t, volume.HasServer(server.Name), volume.IsAssignedTo(server.Name, server.DiskID), server.Name)
 				require.Equal(t, slices.Contains(testCase.removedNames, server.Name), server.Lost, server.Name)
