@@ -3,6 +3,7 @@ package identity
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -85,5 +86,21 @@ func TestRecoveryWaitsForNoAbsentWitness(t *testing.T) {
 	f.WaitForState("a controller is elected", func() (bool, any) {
 		status := f.GetAdminClient().ReadProgress()
 		return status.Controller != "", status.Problems
+	})
+}
+
+// A metadata server that cannot list the volumes of a remaining server would take that disk for empty.
+func TestRecoveryWaitsWhileTheConfigurationLacksAPlannedServer(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 3})
+	f.recoverStopped()
+	f.Config.Nodes = slices.DeleteFunc(f.Config.Nodes, func(node config.Node) bool { return node.Name == "storage-3" })
+	require.NoError(t, f.Config.Save(f.ConfigPath))
+	f.startAllExcept(f.GetProcesses(config.RoleStorage)[2])
+	f.WaitForState("the metadata server names the missing table", func() (bool, any) {
+		status := f.GetAdminClient().ReadProgress()
+		require.Empty(t, status.Controller)
+		detail := status.FindNode("metadata-1").Detail
+		return strings.Contains(detail, "the configuration lacks storage-3"), detail
 	})
 }

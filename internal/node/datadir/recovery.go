@@ -17,7 +17,12 @@ const (
 	recoveryFormatVersion = 1
 	// recoveredIDsFileName holds a cluster ID, a space, and its Description.RecoveredIDs.
 	recoveredIDsFileName = recoveryFileName + "-ids"
+	// recoveryVersion is the cluster version that has added Description.RecoveredIDs, Description.StampedClusterID and mapstore.Recovery.StorageServers.
+	recoveryVersion = 13
 )
+
+// IsUpgraded reports whether the format of d excludes the releases that do not know the fields of recoveryVersion (R45).
+func (d Description) IsUpgraded() bool { return d.FormatVersion >= GetFormat(recoveryVersion) }
 
 // SaveRecoveredIDs stores the Description.RecoveredIDs that the directory has while it belongs to clusterID.
 func (s *Stopped) SaveRecoveredIDs(clusterID string, recoveredIDs []string) error {

@@ -33,7 +33,7 @@ type Description struct {
 	Instance      Instance  `json:"instance"`
 	// RecoveredIDs has the IDs, separated by spaces, from which ClusterID derives by recoveries alone.
 	RecoveredIDs string `json:"recovered_ids,omitempty"`
-	// StampedClusterID is set from a complete Stamp until the next start.
+	// StampedClusterID is set from a complete Stamp until the next start. Both fields are empty before recoveryVersion.
 	StampedClusterID string `json:"stamped_cluster_id,omitempty"`
 }
 
@@ -92,10 +92,13 @@ func (s *Stopped) readDescription() (err error) {
 	if found, err := readStamp(s.Path); err != nil {
 		return err
 	} else if found != nil {
-		if s.Description = found.Original; found.NewClusterID == s.Identity.ClusterID {
+		s.Description = found.Original
+		// A snapshot of an earlier format has recovered IDs if another directory of its plan is upgraded.
+		recoveredIDs, err := readRecoveredIDs(s.Path, found.NewClusterID)
+		if found.NewClusterID == s.Identity.ClusterID && (s.Description.IsUpgraded() || recoveredIDs != "") {
 			s.Description.StampedClusterID = found.NewClusterID
 		}
-		return nil
+		return err
 	}
 	description := Description{Node: s.Identity.Node, Role: s.Identity.Role, ClusterID: s.Identity.ClusterID, FormatVersion: s.Identity.FormatVersion}
 	var errs [6]error

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"tenure/internal/backend/diskstore"
 	"tenure/internal/backend/localstore"
@@ -19,8 +20,8 @@ import (
 	"tenure/internal/node/restore"
 )
 
-// serverListVersion is the cluster version from which a plan sets mapstore.Recovery.StorageServers (R45).
-const serverListVersion = 13
+// reportSuffix follows the node's name in the file name of a Report.
+const reportSuffix = ".recovery.json"
 
 // Report describes one stopped directory. At most one of Backend and Storage is set.
 type Report struct {
@@ -76,7 +77,7 @@ func inspectDirectory(directory *restore.Directory) (Report, error) {
 }
 
 func getReportPath(directory, name string) string {
-	return filepath.Join(directory, name+".recovery.json")
+	return filepath.Join(directory, name+reportSuffix)
 }
 
 // WriteReports writes one file for each report into directory.
@@ -87,10 +88,18 @@ func WriteReports(directory string, reports []Report) (err error) {
 	return err
 }
 
-// ReadReports returns the reports that directory has for the nodes of settings.
+// ReadReports returns the reports that directory has for the nodes of settings. A report of any other node is an error.
 func ReadReports(directory string, settings *config.Config) (reports []Report, err error) {
-	if _, err := os.Stat(directory); err != nil {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
 		return nil, fmt.Errorf("%w; inspect every host first", err)
+	}
+	for _, entry := range entries {
+		name, isReport := strings.CutSuffix(entry.Name(), reportSuffix)
+		if isReport && !slices.ContainsFunc(settings.Nodes, func(node config.Node) bool { return node.Name == name }) {
+			return nil, fmt.Errorf("the configuration lacks %s, whose disk was inspected; copy the current file to this host. To give up that disk, delete %s",
+				name, getReportPath(directory, name))
+		}
 	}
 	for _, node := range settings.Nodes {
 		var report Report
@@ -118,9 +127,6 @@ func NewPlan(settings *config.Config, reports []Report, absentNames []string) (*
 	}
 	var backendDisks []*BackendDisk
 	var storageDisks []*StorageDisk
-	isUpgraded := slices.ContainsFunc(directories.Directories, func(description datadir.Description) bool {
-		return description.FormatVersion >= datadir.GetFormat(serverListVersion)
-	})
 	for _, report := range reports {
 		switch {
 		case slices.Contains(absentNames, report.Description.Node):
@@ -128,7 +134,7 @@ func NewPlan(settings *config.Config, reports []Report, absentNames []string) (*
 			backendDisks = append(backendDisks, report.Backend)
 		case report.Storage != nil:
 			disk := *report.Storage
-			if isUpgraded {
+			if directories.IsUpgraded() {
 				node := settings.Nodes[slices.IndexFunc(settings.Nodes, func(node config.Node) bool { return node.Name == disk.Name })]
 				disk.Server = &clustermap.StorageServer{
 					Node: clustermap.Node{Name: node.Name, Address: node.Address, Host: node.Host, Zone: node.Zone}, DiskID: report.Description.Disk.ID,

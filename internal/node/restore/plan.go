@@ -67,6 +67,11 @@ func NewPlan(settings *config.Config, descriptions []datadir.Description, absent
 	return plan, nil
 }
 
+// IsUpgraded reports whether datadir.Description.IsUpgraded holds for any of p.Directories.
+func (p *Plan) IsUpgraded() bool {
+	return slices.ContainsFunc(p.Directories, datadir.Description.IsUpgraded)
+}
+
 // resolveStamps counts each stamped directory toward the cluster of its stamp if another has run there, and otherwise toward its original one.
 func (p *Plan) resolveStamps() {
 	found := slices.Clone(p.Directories)
@@ -182,7 +187,7 @@ func (h *Host) Apply(plan *Plan, prepare func(*Directory) error) (err error) {
 		}
 		directory.Description, _ = plan.findDescription(directory.Description)
 		err := directory.Stamp(plan.ClusterID, func() error {
-			if plan.IsRecovery && directory.Node.Role.IsStateful() {
+			if plan.IsRecovery && plan.IsUpgraded() && directory.Node.Role.IsStateful() {
 				if err := directory.SaveRecoveredIDs(plan.ClusterID, plan.listRecoveredIDs()); err != nil {
 					return err
 				}

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,7 +9,23 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/node/datadir"
+	"tenure/internal/platform/clusterversion"
+	"tenure/internal/platform/knownissue"
 )
+
+// createUpgradedSite returns a site whose directories have the latest format.
+func createUpgradedSite(t *testing.T) site {
+	s := createSite(t)
+	settings := s.loadSettings()
+	for _, node := range settings.Nodes {
+		if node.DataDirectory != "" {
+			directory, err := datadir.Open(node.DataDirectory, datadir.Identity{ClusterID: settings.Cluster.ID, Node: node.Name, Role: string(node.Role)})
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(directory.SaveClusterVersion(clusterversion.Latest), directory.Close()))
+		}
+	}
+	return s
+}
 
 // applyRecovery stamps the directories as 'tenure recover' does, and returns the plan.
 func (s site) applyRecovery(absentNames ...string) *Plan {
@@ -23,7 +40,7 @@ func (s site) applyRecovery(absentNames ...string) *Plan {
 func TestAbsentStorageDiskIsAdmittedAfterASecondRecovery(t *testing.T) {
 	t.Parallel()
 	const lateName = "storage-3"
-	s := createSite(t)
+	s := createUpgradedSite(t)
 	mountedPath, unmountedPath := filepath.Join(s.path, lateName), filepath.Join(t.TempDir(), lateName)
 	require.NoError(t, os.Rename(mountedPath, unmountedPath))
 	var plan *Plan
@@ -40,7 +57,7 @@ func TestAbsentStorageDiskIsAdmittedAfterASecondRecovery(t *testing.T) {
 func TestRecoveryAdmitsNoDiskFromBeforeARestore(t *testing.T) {
 	t.Parallel()
 	const lateName = "storage-3"
-	original := createSite(t)
+	original := createUpgradedSite(t)
 	original.requireAllNodesStart(original.applyRecovery().ClusterID)
 	original.markDirectories("first")
 	restored := original.copyAll()
@@ -54,7 +71,7 @@ func TestRecoveryAdmitsNoDiskFromBeforeARestore(t *testing.T) {
 
 func TestRecoveryIsRepeatedAfterOnlySomeNodesHaveStarted(t *testing.T) {
 	t.Parallel()
-	s := createSite(t)
+	s := createUpgradedSite(t)
 	s.applyRecovery()
 	require.NoError(t, s.runNode("backend-1"))
 	s.applyRecovery()
@@ -63,10 +80,31 @@ func TestRecoveryIsRepeatedAfterOnlySomeNodesHaveStarted(t *testing.T) {
 
 func TestRecoveryRefusesABackendDiskThatHasMissedAnother(t *testing.T) {
 	t.Parallel()
-	s := createSite(t)
+	s := createUpgradedSite(t)
 	s.applyRecovery("backend-2")
 	require.NoError(t, s.runNode("backend-1"))
 	host := s.openHost()
 	_, err := NewPlan(host.Settings, host.Describe(), nil)
 	require.ErrorContains(t, err, "different cluster IDs")
+}
+
+func TestOnlyStorageDiskThatHasStartedIsAdmittedAfterASecondRecovery(t *testing.T) {
+	t.Parallel()
+	const lateName = "storage-1"
+	s := createUpgradedSite(t)
+	s.applyRecovery()
+	require.NoError(t, s.runNode(lateName))
+	s.applyRecovery(lateName)
+	knownissue.Check(t, 1545, s.runNode(lateName))
+}
+
+// The commands of cluster version 12 refuse a document with an unknown field.
+func TestDescriptionsHaveNoNewFieldBeforeTheUpgrade(t *testing.T) {
+	t.Parallel()
+	s := createSite(t)
+	s.applyRecovery()
+	require.NoError(t, s.runNode("backend-1"))
+	for _, description := range s.openHost().Describe() {
+		require.Empty(t, description.RecoveredIDs+description.StampedClusterID, description.Node)
+	}
 }

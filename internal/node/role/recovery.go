@@ -21,8 +21,14 @@ func CompleteRecovery(environment Environment) error {
 	} else if pending == nil {
 		return nil
 	}
-	isAbsent := func(peer rpc.Peer) bool { return !slices.Contains(pending.StorageNames, peer.Name) }
-	storageServers := slices.DeleteFunc(slices.Clone(environment.StorageServers), isAbsent)
+	var storageServers []rpc.Peer
+	for _, name := range pending.StorageNames {
+		index := slices.IndexFunc(environment.StorageServers, func(peer rpc.Peer) bool { return peer.Name == name })
+		if index < 0 {
+			return fmt.Errorf("the configuration lacks %s, which is in the recovery's plan; restart this node with the current file, or run 'tenure recover' again", name)
+		}
+		storageServers = append(storageServers, environment.StorageServers[index])
+	}
 	disks := identity.PollPositions(endpoint, storageServers)
 	for _, disk := range disks.Joined {
 		if disk.Position.Version > pending.Abandoned.Version { // The backend disks are copies from between the recovery and its map.
