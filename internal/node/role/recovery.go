@@ -25,7 +25,7 @@ func CompleteRecovery(environment Environment) error {
 	for _, name := range pending.StorageNames {
 		index := slices.IndexFunc(environment.StorageServers, func(peer rpc.Peer) bool { return peer.Name == name })
 		if index < 0 {
-			return fmt.Errorf("the configuration lacks %s, which is in the recovery's plan; restart this node with the current file, or run 'tenure recover' again", name)
+			return fmt.Errorf("the configuration lacks %s, which the recovery needs; restart this node with the current file, or run 'tenure recover' again", name)
 		}
 		storageServers = append(storageServers, environment.StorageServers[index])
 	}
