@@ -19,29 +19,42 @@ type sparsePack struct {
 func (p sparsePack) isMostlyDead() bool    { return 2*p.liveBytes < p.sizeBytes }
 func (p sparsePack) getLiveShare() float64 { return float64(p.liveBytes) / float64(p.sizeBytes) }
 
+// SparsePacks is the result of FindSparsePacks.
+type SparsePacks struct {
+	Selected map[FileID]bool
+	// PostponedCount is the number of packs whose copies do not fit.
+	PostponedCount int
+	// ProbeBytes is the free space with which all would fit. It is 0 if they do, or if the store reports its free space.
+	ProbeBytes int64
+}
+
 // FindSparsePacks selects the packs of which shards together need some bytes, but not all. It reads no body.
-// A pack that is at least half live is selected only if its runs count their spans, and if the copies of all selected packs fit in source.
-// postponedCount is the number of those that do not fit. Shards copy at different times, and a pack that only some have copied is never freed.
-func FindSparsePacks(source store.Store, shards []Shard) (selected map[FileID]bool, postponedCount int, err error) {
+// A pack that is at least half live is selected only if its runs count their spans, and if the copies of all selected packs fit in source:
+// shards copy at different times, and a pack that only some have copied is never freed.
+// capacityBytes is a result of ProbeCapacity, or 0. It is the limit of a source that reports no free space.
+func FindSparsePacks(source store.Store, shards []Shard, capacityBytes int64) (SparsePacks, error) {
 	packs, totalLiveBytes, err := listSparsePacks(source, shards)
-	if err != nil {
-		return nil, 0, err
+	if err != nil || len(packs) == 0 {
+		return SparsePacks{}, err
 	}
-	freeBytes, err := source.GetFreeBytes()
+	freeBytes, isReported, err := measureFreeBytes(source, capacityBytes)
 	if err != nil {
-		return nil, 0, err
+		return SparsePacks{}, err
 	}
 	// Each copy lowers the free space and its pack's live bytes alike, so successive calls select the same packs.
 	slices.SortFunc(packs, func(left, right sparsePack) int {
 		return cmp.Or(cmp.Compare(left.getLiveShare(), right.getLiveShare()), compareFiles(left.id, right.id))
 	})
-	selected, budgetBytes := map[FileID]bool{}, freeBytes-totalLiveBytes/reserveDivisor
+	result, requiredBytes := SparsePacks{Selected: map[FileID]bool{}}, totalLiveBytes/reserveDivisor
 	for _, pack := range packs {
-		if budgetBytes -= pack.liveBytes; budgetBytes >= 0 || pack.isMostlyDead() {
-			selected[pack.id] = true
+		if requiredBytes += pack.liveBytes; requiredBytes <= freeBytes || pack.isMostlyDead() {
+			result.Selected[pack.id] = true
 		}
 	}
-	return selected, len(packs) - len(selected), nil
+	if result.PostponedCount = len(packs) - len(result.Selected); result.PostponedCount > 0 && !isReported {
+		result.ProbeBytes = requiredBytes
+	}
+	return result, nil
 }
 
 // listSparsePacks also returns the live bytes of all packs.

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -107,8 +106,8 @@ func TestOneDeletedBodyLeavesTheArchiveWithinThreePeriods(t *testing.T) {
 }
 
 // runSparseArchiveTest deletes bodies from every pack of an archive whose free space is half of its bodies, and later adds more.
-// It then calls check with the size of the live bodies and their checksums.
-func runSparseArchiveTest(t *testing.T, hidesCapacity bool, check func(f *backupFixture, liveBytes int64)) {
+// The copies must continue as pruning frees the earlier packs, and the map must count the packs that wait.
+func runSparseArchiveTest(t *testing.T, hidesCapacity bool) {
 	const keep, bodyBytes, batchCount, batchSize = 8 * time.Second, 4000 + 8, 6, 60
 	scenario := newPlacementScenario(1, 1, 6)
 	scenario.HasBackup = true
@@ -123,24 +122,34 @@ func runSparseArchiveTest(t *testing.T, hidesCapacity bool, check func(f *backup
 		f.Sleep(2 * keep)
 		f.archive.capacityBytes, f.archive.hidesCapacity = f.archive.measureBytes("")+f.archive.measureBytes("packs/")/2, hidesCapacity
 		f.deleteObjects(deleted)
-		f.Sleep(4 * keep)
+		isReported := false
+		for range 4 * keep / time.Second {
+			f.Sleep(time.Second)
+			isReported = isReported || f.maps.latest.Backup.Progress.PostponedPackCount > 0
+		}
+		require.True(t, isReported, "the map has counted no postponed pack")
 		later, _ := f.putObjects(mainBucket, "later/", batchSize)
-		check(f, int64(batchCount*batchSize-len(deleted)+len(later))*bodyBytes)
-	})
-}
-
-// Bug 1510. The copies continue as pruning frees the earlier packs.
-func TestCopiesOfLiveBodiesLeaveSpaceForNewOnes(t *testing.T) {
-	runSparseArchiveTest(t, false, func(f *backupFixture, liveBytes int64) {
 		require.NoError(t, f.checkFinalPoint(f.settings))
-		f.waitForCondition("the removal of the deleted bodies", 20*f.settings.Keep, func() bool { return f.archive.measureBytes("packs/") == liveBytes })
+		liveBytes := int64(batchCount*batchSize-len(deleted)+len(later)) * bodyBytes
+		f.waitForCondition("the removal of the deleted bodies", 20*keep, func() bool { return f.archive.measureBytes("packs/") == liveBytes })
+		require.Zero(t, f.maps.latest.Backup.Progress.PostponedPackCount)
 	})
 }
 
-func TestCopiesOfLiveBodiesFillNoQuota(t *testing.T) {
-	var violation error
-	runSparseArchiveTest(t, true, func(f *backupFixture, _ int64) { violation = cmp.Or(violation, f.checkFinalPoint(f.settings)) })
-	knownissue.Check(t, 1513, violation)
+// Bug 1510.
+func TestCopiesOfLiveBodiesLeaveSpaceForNewOnes(t *testing.T) { runSparseArchiveTest(t, false) }
+
+// Bug 1513.
+func TestCopiesOfLiveBodiesFillNoQuota(t *testing.T) { runSparseArchiveTest(t, true) }
+
+func TestCrashedProbeLeavesNoFullArchive(t *testing.T) {
+	runBackupTest(t, time.Second, func(*role.Options) {}, func(f *backupFixture) {
+		require.NoError(t, f.checkFinalPoint(f.settings))
+		f.archive.capacityBytes = f.archive.measureBytes("") + 1<<20
+		require.NoError(t, f.archive.files.Put("packs/filler/0000000000000001-0", make([]byte, 1<<20)))
+		f.waitForCondition("the removal of the probe's file", 2*time.Minute, func() bool { return f.archive.measureBytes("packs/filler/") == 0 })
+		require.NoError(t, f.checkFinalPoint(f.settings))
+	})
 }
 
 // One shard stops the restore points for many periods, while clients replace the objects of the others.

@@ -6,6 +6,6 @@
 
 **Fix.** The survey reads the directory's free space. It selects packs that are at least half live, the emptiest first, only while all their copies leave space for a quarter of the live bodies. Every owner selects the same packs, so those are freed, and the next ones follow.
 Copying a pack in all shards at once lost: the kept points need the original for `--keep`, so the archive would still be full for that long.
-The cost is that deleted bodies stay longer in an archive without that space, of which the metadata servers' logs warn. S3 reports no free space, which is [bug 1513](bug-1513-copies-fill-a-quota.md).
+The cost is that deleted bodies stay longer in an archive without that space, of which the status warns. S3 reports no free space, which was [bug 1513](bug-1513-copies-fill-a-quota.md).
 
 **Test.** `TestCopiesOfLiveBodiesLeaveSpaceForNewOnes`.

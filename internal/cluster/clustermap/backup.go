@@ -58,6 +58,8 @@ type BackupProgress struct {
 	DamageTime int64
 	// Failure is why the rounds since the latest request fail, and PruneFailure why the last pruning did. Both are normally empty.
 	Failure, PruneFailure string
+	// PostponedPackCount is the number of packs that keep deleted bodies, since the archive lacks the space to copy their live ones.
+	PostponedPackCount int `msg:",omitempty" since:"13"`
 }
 
 // IsBackupRunning reports whether the cluster keeps an archive. m may be nil.

@@ -127,40 +127,58 @@ func (z *Backup) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BackupProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
-	// string "HeadRound"
-	o = append(o, 0x8b, 0xa9, 0x48, 0x65, 0x61, 0x64, 0x52, 0x6f, 0x75, 0x6e, 0x64)
-	o = msgp.AppendUint64(o, uint64(z.HeadRound))
-	// string "HeadNonce"
-	o = append(o, 0xa9, 0x48, 0x65, 0x61, 0x64, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
-	o = msgp.AppendUint64(o, z.HeadNonce)
-	// string "PendingShardCount"
-	o = append(o, 0xb1, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.PendingShardCount)
-	// string "PointRound"
-	o = append(o, 0xaa, 0x50, 0x6f, 0x69, 0x6e, 0x74, 0x52, 0x6f, 0x75, 0x6e, 0x64)
-	o = msgp.AppendUint64(o, uint64(z.PointRound))
-	// string "PointTime"
-	o = append(o, 0xa9, 0x50, 0x6f, 0x69, 0x6e, 0x74, 0x54, 0x69, 0x6d, 0x65)
-	o = msgp.AppendInt64(o, z.PointTime)
-	// string "GapStart"
-	o = append(o, 0xa8, 0x47, 0x61, 0x70, 0x53, 0x74, 0x61, 0x72, 0x74)
-	o = msgp.AppendInt64(o, z.GapStart)
-	// string "GapEnd"
-	o = append(o, 0xa6, 0x47, 0x61, 0x70, 0x45, 0x6e, 0x64)
-	o = msgp.AppendInt64(o, z.GapEnd)
-	// string "LossTime"
-	o = append(o, 0xa8, 0x4c, 0x6f, 0x73, 0x73, 0x54, 0x69, 0x6d, 0x65)
-	o = msgp.AppendInt64(o, z.LossTime)
-	// string "DamageTime"
-	o = append(o, 0xaa, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x54, 0x69, 0x6d, 0x65)
-	o = msgp.AppendInt64(o, z.DamageTime)
-	// string "Failure"
-	o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
-	o = msgp.AppendString(o, z.Failure)
-	// string "PruneFailure"
-	o = append(o, 0xac, 0x50, 0x72, 0x75, 0x6e, 0x65, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
-	o = msgp.AppendString(o, z.PruneFailure)
+	// check for omitted fields
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
+	_ = zb0001Mask
+	if z.PostponedPackCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "HeadRound"
+		o = append(o, 0xa9, 0x48, 0x65, 0x61, 0x64, 0x52, 0x6f, 0x75, 0x6e, 0x64)
+		o = msgp.AppendUint64(o, uint64(z.HeadRound))
+		// string "HeadNonce"
+		o = append(o, 0xa9, 0x48, 0x65, 0x61, 0x64, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
+		o = msgp.AppendUint64(o, z.HeadNonce)
+		// string "PendingShardCount"
+		o = append(o, 0xb1, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.PendingShardCount)
+		// string "PointRound"
+		o = append(o, 0xaa, 0x50, 0x6f, 0x69, 0x6e, 0x74, 0x52, 0x6f, 0x75, 0x6e, 0x64)
+		o = msgp.AppendUint64(o, uint64(z.PointRound))
+		// string "PointTime"
+		o = append(o, 0xa9, 0x50, 0x6f, 0x69, 0x6e, 0x74, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendInt64(o, z.PointTime)
+		// string "GapStart"
+		o = append(o, 0xa8, 0x47, 0x61, 0x70, 0x53, 0x74, 0x61, 0x72, 0x74)
+		o = msgp.AppendInt64(o, z.GapStart)
+		// string "GapEnd"
+		o = append(o, 0xa6, 0x47, 0x61, 0x70, 0x45, 0x6e, 0x64)
+		o = msgp.AppendInt64(o, z.GapEnd)
+		// string "LossTime"
+		o = append(o, 0xa8, 0x4c, 0x6f, 0x73, 0x73, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendInt64(o, z.LossTime)
+		// string "DamageTime"
+		o = append(o, 0xaa, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendInt64(o, z.DamageTime)
+		// string "Failure"
+		o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
+		o = msgp.AppendString(o, z.Failure)
+		// string "PruneFailure"
+		o = append(o, 0xac, 0x50, 0x72, 0x75, 0x6e, 0x65, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
+		o = msgp.AppendString(o, z.PruneFailure)
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "PostponedPackCount"
+			o = append(o, 0xb2, 0x50, 0x6f, 0x73, 0x74, 0x70, 0x6f, 0x6e, 0x65, 0x64, 0x50, 0x61, 0x63, 0x6b, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+			o = msgp.AppendInt(o, z.PostponedPackCount)
+		}
+	}
 	return
 }
 
@@ -256,6 +274,12 @@ func (z *BackupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PruneFailure")
 				return
 			}
+		case "PostponedPackCount":
+			z.PostponedPackCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PostponedPackCount")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -270,7 +294,7 @@ func (z *BackupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BackupProgress) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 18 + msgp.IntSize + 11 + msgp.Uint64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.Int64Size + 9 + msgp.Int64Size + 11 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 13 + msgp.StringPrefixSize + len(z.PruneFailure)
+	s = 1 + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 18 + msgp.IntSize + 11 + msgp.Uint64Size + 10 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.Int64Size + 9 + msgp.Int64Size + 11 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 13 + msgp.StringPrefixSize + len(z.PruneFailure) + 19 + msgp.IntSize
 	return
 }
 

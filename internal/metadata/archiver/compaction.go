@@ -64,23 +64,22 @@ type packSurvey struct {
 	// lock guards the other fields, and is held while the archive is read.
 	lock        *sched.Semaphore
 	sparsePacks map[archive.FileID]bool
-	// takenAt is the Runtime.Now of the last survey, or 0.
-	takenAt time.Duration
+	// takenAt is the Runtime.Now of the last survey, or 0, and capacityBytes that of its shipRequest.
+	takenAt       time.Duration
+	capacityBytes int64
 }
 
-// getSparsePacks surveys the archive at most as often as that is pruned. An old or failed survey only postpones a copy.
+// getSparsePacks surveys the archive as often as that is pruned or probed. An old or failed survey only postpones a copy.
 func (s *shipment) getSparsePacks() map[archive.FileID]bool {
 	survey, runtime := &s.survey, s.Endpoint.Runtime
 	survey.lock.Acquire(1, sched.Forever)
 	defer survey.lock.Release(1)
-	if survey.takenAt == 0 || runtime.Now()-survey.takenAt >= getPruneInterval(s.round.keep) {
-		sparsePacks, postponedCount, err := archive.FindSparsePacks(s.round.target, s.round.base)
+	if survey.takenAt == 0 || runtime.Now()-survey.takenAt >= getPruneInterval(s.round.keep) || survey.capacityBytes != s.request.CapacityBytes {
+		packs, err := archive.FindSparsePacks(s.round.target, s.round.base, s.request.CapacityBytes)
 		if err != nil {
 			s.Logger.Warn("finding the sparse packs of the archive failed", "error", err)
-		} else if postponedCount > 0 {
-			s.Logger.Warn("deleted bodies stay in the archive, which lacks the space to copy the live ones from their packs", "pack_count", postponedCount)
 		}
-		survey.sparsePacks, survey.takenAt = sparsePacks, runtime.Now()
+		survey.sparsePacks, survey.takenAt, survey.capacityBytes = packs.Selected, runtime.Now(), s.request.CapacityBytes
 	}
 	return survey.sparsePacks
 }

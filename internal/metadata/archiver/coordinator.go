@@ -41,6 +41,8 @@ type coordinator struct {
 	pruneErr atomic.Pointer[error]
 	// missingFiles is set from an audit that has found some until a round has replaced them in every shard.
 	missingFiles atomic.Pointer[[]archive.FileID]
+	// space is nil until checkSpace has a result.
+	space atomic.Pointer[spaceEstimate]
 
 	// The remaining fields belong to runRounds. A zero time has passed.
 	holdTimeout              time.Duration
@@ -57,6 +59,7 @@ func startCoordinator(shared *environment) {
 	c.holdTimeout = shared.options.MinHoldTimeout
 	c.runWhileCoordinating(c.runRounds)
 	c.runWhileCoordinating(c.runPruning)
+	c.runWhileCoordinating(c.runSpaceChecks)
 }
 
 // runWhileCoordinating starts loop, unless it is running, after each map that makes this server the coordinator.
@@ -227,6 +230,9 @@ func (c *coordinator) commitHead(target store.Store, backup *clustermap.Backup, 
 	progress.HeadRound, progress.HeadNonce, progress.PendingShardCount = id.Round, id.Nonce, result.pendingCount
 	if progress.PruneFailure = describeFailure(*cmp.Or(c.pruneErr.Load(), new(error))); result.hasLostBody {
 		progress.LossTime = head.Time
+	}
+	if c.space.Load() != nil {
+		progress.PostponedPackCount = c.getSpaceEstimate(&backup.Settings).postponedCount
 	}
 	if result.hasMissingFile {
 		progress.DamageTime = head.Time

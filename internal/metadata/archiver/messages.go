@@ -68,6 +68,8 @@ type shipRequest struct {
 	MissingFiles []archive.FileID
 	// PaceDuration is the time over which the owner spreads its work. A later call may lower it.
 	PaceDuration time.Duration
+	// CapacityBytes is as in archive.FindSparsePacks.
+	CapacityBytes int64 `msg:",omitempty" since:"13"`
 }
 
 type shipReply struct {

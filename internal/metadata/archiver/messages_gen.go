@@ -848,38 +848,56 @@ func (z *shipReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *shipRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
-	// string "MapVersion"
-	o = append(o, 0x87, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.MapVersion))
-	// string "ScanBefore"
-	o = append(o, 0xaa, 0x53, 0x63, 0x61, 0x6e, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
-	o = msgp.AppendUint64(o, uint64(z.ScanBefore))
-	// string "Buckets"
-	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
-	for za0001 := range z.Buckets {
-		o = msgp.AppendUint32(o, uint32(z.Buckets[za0001]))
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	if z.CapacityBytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
-	// string "ClusterTime"
-	o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
-	o = msgp.AppendInt64(o, int64(z.ClusterTime))
-	// string "CutID"
-	o = append(o, 0xa5, 0x43, 0x75, 0x74, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.CutID)
-	// string "MissingFiles"
-	o = append(o, 0xac, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67, 0x46, 0x69, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.MissingFiles)))
-	for za0002 := range z.MissingFiles {
-		o, err = z.MissingFiles[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "MissingFiles", za0002)
-			return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "MapVersion"
+		o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.MapVersion))
+		// string "ScanBefore"
+		o = append(o, 0xaa, 0x53, 0x63, 0x61, 0x6e, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+		o = msgp.AppendUint64(o, uint64(z.ScanBefore))
+		// string "Buckets"
+		o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+		for za0001 := range z.Buckets {
+			o = msgp.AppendUint32(o, uint32(z.Buckets[za0001]))
+		}
+		// string "ClusterTime"
+		o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendInt64(o, int64(z.ClusterTime))
+		// string "CutID"
+		o = append(o, 0xa5, 0x43, 0x75, 0x74, 0x49, 0x44)
+		o = msgp.AppendUint64(o, z.CutID)
+		// string "MissingFiles"
+		o = append(o, 0xac, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67, 0x46, 0x69, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.MissingFiles)))
+		for za0002 := range z.MissingFiles {
+			o, err = z.MissingFiles[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "MissingFiles", za0002)
+				return
+			}
+		}
+		// string "PaceDuration"
+		o = append(o, 0xac, 0x50, 0x61, 0x63, 0x65, 0x44, 0x75, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendDuration(o, z.PaceDuration)
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "CapacityBytes"
+			o = append(o, 0xad, 0x43, 0x61, 0x70, 0x61, 0x63, 0x69, 0x74, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
+			o = msgp.AppendInt64(o, z.CapacityBytes)
 		}
 	}
-	// string "PaceDuration"
-	o = append(o, 0xac, 0x50, 0x61, 0x63, 0x65, 0x44, 0x75, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendDuration(o, z.PaceDuration)
 	return
 }
 
@@ -993,6 +1011,12 @@ func (z *shipRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PaceDuration")
 				return
 			}
+		case "CapacityBytes":
+			z.CapacityBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CapacityBytes")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1011,7 +1035,7 @@ func (z *shipRequest) Msgsize() (s int) {
 	for za0002 := range z.MissingFiles {
 		s += z.MissingFiles[za0002].Msgsize()
 	}
-	s += 13 + msgp.DurationSize
+	s += 13 + msgp.DurationSize + 14 + msgp.Int64Size
 	return
 }
 

@@ -76,7 +76,7 @@ type roundResult struct {
 // shipHead has the owners ship cut, and updates head with the shards that they have stored.
 func (c *coordinator) shipHead(target store.Store, backup *clustermap.Backup, cut *takenCut, head *archive.Point, missingFiles []archive.FileID) roundResult {
 	request := shipRequest{CutID: cut.id, MapVersion: head.Map.Version, ScanBefore: head.ScanBefore, Buckets: head.Buckets, ClusterTime: head.Map.ClusterTime}
-	request.MissingFiles = missingFiles
+	request.MissingFiles, request.CapacityBytes = missingFiles, c.getSpaceEstimate(&backup.Settings).capacityBytes
 	replies := make([]*shipReply, len(cut.owners))
 	result := roundResult{pendingCount: len(head.Shards), hasMissingFile: len(missingFiles) > 0}
 	result.err = c.callOwners(cut.owners, func(position int, owner *clustermap.Member) error {

@@ -39,6 +39,8 @@ type BackupStatus struct {
 	// DamageTime is when it last replaced files that the archive had lost, or zero.
 	DamageTime time.Time `json:"damage_time,omitzero"`
 	Failure    string    `json:"failure,omitempty"`
+	// PostponedPackCount is as in clustermap.BackupProgress.
+	PostponedPackCount int `json:"postponed_pack_count,omitempty"`
 }
 
 // DescribeBackup returns nil if current, which may be nil, has never had a backup.
@@ -58,7 +60,7 @@ func DescribeBackup(current *clustermap.Map, clusterID string, now time.Time) *B
 		IntervalSeconds: settings.Interval.Seconds(), KeepSeconds: settings.Keep.Seconds(), Buckets: []string{}, OmittedBuckets: []string{},
 		LastPoint: convertTime(progress.PointTime), AgeSeconds: max(0, now.Sub(time.UnixMilli(cmp.Or(progress.PointTime, backup.StartedAt))).Seconds()),
 		MaxAgeSeconds: settings.GetMaxAge().Seconds(), PendingShardCount: progress.PendingShardCount,
-		GapStart: convertTime(progress.GapStart), GapEnd: convertTime(progress.GapEnd),
+		GapStart: convertTime(progress.GapStart), GapEnd: convertTime(progress.GapEnd), PostponedPackCount: progress.PostponedPackCount,
 		LossTime: convertTime(progress.LossTime), DamageTime: convertTime(progress.DamageTime), Failure: cmp.Or(progress.Failure, progress.PruneFailure),
 	}
 	for index := range current.Buckets {
@@ -116,6 +118,10 @@ func (b *BackupStatus) listWarnings(now time.Time) (warnings []string) {
 	}
 	if b.Failure != "" {
 		warnings = append(warnings, "the backup is failing: "+b.Failure)
+	}
+	if b.PostponedPackCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("deleted objects stay in %s of the archive, which lacks the space to copy the live ones; add space",
+			formatCount(b.PostponedPackCount, "file", "files")))
 	}
 	if now.Sub(b.GapEnd) < eventWarningDuration {
 		warnings = append(warnings, fmt.Sprintf("the backup has a gap, with no restore point between %s and %s",
