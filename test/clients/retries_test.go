@@ -54,9 +54,13 @@ func TestRcloneAppliesAWriteOnce(t *testing.T) {
 		"rclone copyto --s3-upload-cutoff 5M --multi-thread-cutoff 5M large tenure:data/key",
 		"rclone copyto tenure:data/source tenure:data/key",
 		"rclone -v copyto tenure:data/source --transfers 2 tenure:data/key", // Bug 1316.
+		"rclone copyto --no-check-dest tenure:data/source tenure:data/key",  // Bug 1520.
 		"rclone deletefile tenure:data/key",
 	)
-	for _, flags := range []string{"--update", "-vu", "--backup-dir tenure:data/backup"} {
+	for _, flags := range []string{
+		"--update", "-vu", "--backup-dir tenure:data/backup",
+		"--suffix .old", "--immutable", "--compare-dest tenure:data/base", "--copy-dest=tenure:data/base", // Bug 1520.
+	} {
 		output, err := f.buildCommand(setup + "rclone copyto " + flags + " tenure:data/source tenure:data/key").CombinedOutput()
 		require.Error(t, err)
 		require.Contains(t, string(output), "a copy within the store cannot have", flags)
