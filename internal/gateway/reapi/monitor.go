@@ -41,6 +41,8 @@ type frameMonitor struct {
 	budget *admission.Budget
 	// sender is that of the latest authenticated call, or nil.
 	sender atomic.Pointer[string]
+	// longInputCount is the number of long messages and uploads that have their memory, and lack some of their data.
+	longInputCount atomic.Int64
 
 	// Only the transport's reader uses these. It has no buffer of its own, so input is the frame that it is handling.
 	reader *bufio.Reader
@@ -138,10 +140,13 @@ func (m *frameMonitor) observeInput() error {
 	return nil
 }
 
-// pauseInput lets a burst wait in the socket while its sender is near its share.
+// pauseInput lets a burst wait in the socket while its sender is near its share. A long input prevents that, since it frees its memory only after later frames.
 func (m *frameMonitor) pauseInput() {
 	sender := m.sender.Load()
-	if sender != nil && !m.budget.HasSpareMemory() && time.Now().After(m.nextPauseAt) && !m.budget.WaitForHeadroom(*sender, admission.KindStream) {
+	if sender == nil || m.longInputCount.Load() > 0 {
+		return
+	}
+	if !m.budget.HasSpareMemory() && time.Now().After(m.nextPauseAt) && !m.budget.WaitForHeadroom(*sender, admission.KindStream) {
 		m.nextPauseAt = time.Now().Add(http1.MinIdleTime)
 	}
 }

@@ -42,6 +42,8 @@ type stream struct {
 	memory, outputMemory admission.Reservation
 	// frames has the DATA frames that the call has not read, in order.
 	frames []frameCharge
+	// windowBytes is the part of the call's memory that frames use before that of the stream, and usedWindowBytes what they use now.
+	windowBytes, usedWindowBytes int32
 	// output is the message that the transport holds, or nil.
 	output *sentMessage
 	// isRunning is set during the call, and isClosed once the transport sends nothing more.
@@ -57,7 +59,8 @@ type stream struct {
 	progressBytes int
 }
 
-type frameCharge struct{ unreadBytes, memoryBytes int32 }
+// frameCharge has a frame's parts of the stream's memory and of its windowBytes.
+type frameCharge struct{ unreadBytes, memoryBytes, windowBytes int32 }
 
 // streamKey has the *stream of a call's context.
 type streamKey struct{}
@@ -107,6 +110,13 @@ func (s *stream) recordAuthorization() {
 	}
 }
 
+// addWindowMemory takes byteCount that the call has reserved for its frames.
+func (s *stream) addWindowMemory(byteCount int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.windowBytes += int32(byteCount)
+}
+
 // chargeFrame reports whether the transport may keep a frame with dataBytes in memoryBytes. A frame that gets no memory ends its call.
 func (s *stream) chargeFrame(dataBytes, memoryBytes int) bool {
 	if s == nil {
@@ -114,12 +124,15 @@ func (s *stream) chargeFrame(dataBytes, memoryBytes int) bool {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.discardsInput && !s.memory.ReserveMemory(int64(memoryBytes), 0) {
+	charge := frameCharge{unreadBytes: int32(dataBytes), windowBytes: min(int32(memoryBytes), s.windowBytes-s.usedWindowBytes)}
+	charge.memoryBytes = int32(memoryBytes) - charge.windowBytes
+	if !s.discardsInput && charge.memoryBytes > 0 && !s.memory.ReserveMemory(int64(charge.memoryBytes), 0) {
 		s.discardsInput = true
 		s.cancel(admission.ErrExhausted)
 	}
 	if !s.discardsInput {
-		s.frames, s.progressBytes = append(s.frames, frameCharge{int32(dataBytes), int32(memoryBytes)}), s.progressBytes+dataBytes
+		s.frames, s.progressBytes = append(s.frames, charge), s.progressBytes+dataBytes
+		s.usedWindowBytes += charge.windowBytes
 	}
 	return !s.discardsInput
 }
@@ -136,6 +149,7 @@ func (s *stream) releaseFrames(byteCount int) {
 			break
 		}
 		memoryBytes += int64(first.memoryBytes)
+		s.usedWindowBytes -= first.windowBytes
 	}
 	s.memory.ReleaseMemory(memoryBytes)
 }
@@ -171,11 +185,11 @@ func (s *stream) recordClose(isConnectionClosed bool) {
 	s.releaseIfEndedLocked()
 }
 
-// finishCall empties callMemory. The stream keeps outputBytes of it until the client has received the response.
+// finishCall empties callMemory. The stream keeps outputBytes of it, and that of the unread frames, until the client has received the response.
 func (s *stream) finishCall(callMemory *admission.Reservation, outputBytes int64) {
-	callMemory.ReleaseMemory(callMemory.GetByteCount() - outputBytes)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	callMemory.ReleaseMemory(callMemory.GetByteCount() - outputBytes - int64(s.usedWindowBytes))
 	s.isRunning, s.discardsInput, s.outputMemory, *callMemory = false, true, *callMemory, admission.Reservation{}
 	s.timer = http1.NewTransferTimer(s, s.options, time.Now()) // A call that has timed out still sends its status.
 	s.beginWaitLocked(waitOutput)

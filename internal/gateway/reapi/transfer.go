@@ -22,6 +22,8 @@ const (
 	maxMessageBytes = bazel.MaxMessageBytes + 4<<20
 	// partBytes is the most input that the transport collects for one read. The stream's window opens for all of it at once.
 	partBytes = 1 << 20
+	// maxShortInputBytes is the longest message or upload that a pause of its connection may interrupt.
+	maxShortInputBytes = 2 * maxFrameBytes
 	// includedOutputBytes is the response that admission.RequestBytes covers, so that a write which has been applied gets its answer.
 	includedOutputBytes = buffer.Alignment
 )
@@ -53,6 +55,8 @@ type transfer struct {
 	// received is the latest message, for which memory has receivedBytes.
 	received      *buffer.Buffer
 	receivedBytes int64
+	// windowBytes is what memory has for frames.
+	windowBytes int64
 	// sent is the latest response, for which memory has sentBytes.
 	sent      *sentMessage
 	sentBytes int64
@@ -74,6 +78,21 @@ func (t *transfer) releaseReceived() {
 	t.memory.ReleaseMemory(t.receivedBytes)
 	t.received, t.receivedBytes = nil, 0
 }
+
+// beginLongInput waits for byteCount, and for the memory of frames with unreadBytes of data.
+// The sender's waiting calls then neither pause nor end the input. After a success, endLongInput must follow its last frame.
+func (t *transfer) beginLongInput(byteCount, unreadBytes int64) error {
+	addedBytes := max(0, unreadBytes+unreadBytes/8-t.windowBytes) // The eighth is for framing, and for frames that are not full.
+	if err := t.memory.GrowAfterWait(byteCount + addedBytes); err != nil {
+		return err
+	}
+	t.windowBytes += addedBytes
+	t.stream.addWindowMemory(addedBytes)
+	t.stream.monitor.longInputCount.Add(1)
+	return nil
+}
+
+func (t *transfer) endLongInput() { t.stream.monitor.longInputCount.Add(-1) }
 
 // finishWait follows a read or write that has returned err.
 func (t *transfer) finishWait(err error) error {
@@ -109,7 +128,16 @@ func (t *transfer) receiveBytes() ([]byte, error) {
 		}
 	}
 	capacity := int64(buffer.GetCapacity(length))
-	if err := t.memory.Grow(capacity); err != nil {
+	if length > maxShortInputBytes {
+		unreadBytes := length
+		if length > streamWindowBytes { // The transport adds a part to the window, and later messages may fill the rest.
+			unreadBytes = min(length, partBytes) + streamWindowBytes
+		}
+		if err := t.beginLongInput(capacity, int64(unreadBytes)); err != nil {
+			return nil, err
+		}
+		defer t.endLongInput()
+	} else if err := t.memory.Grow(capacity); err != nil {
 		return nil, err
 	}
 	t.received, t.receivedBytes = buffer.Allocate(length), capacity

@@ -3,8 +3,10 @@ package reapi
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -276,4 +278,51 @@ func TestBurstOfUploadsWaitsForMemory(t *testing.T) {
 			require.Equal(t, codes.OK, client.readCode())
 		}
 	}
+}
+
+// Bug 1521. The frames of the sender's waiting calls fill their share once the upload has its memory.
+func TestBegunUploadIsNeitherPausedNorRefused(t *testing.T) {
+	for _, sizes := range []struct{ blobBytes, requestBytes int }{{200_000, 16_384}, {200_000, 200_000}, {2_000_000, 16_384}, {2_000_000, 1 << 20}} {
+		t.Run(fmt.Sprintf("%+v", sizes), func(t *testing.T) { testBegunUpload(t, sizes.blobBytes, sizes.requestBytes) })
+	}
+}
+
+func testBegunUpload(t *testing.T, blobBytes, requestBytes int) {
+	f := startFixture(t, func(options *api.Options, _ *Options) { options.MaxBufferedBytes = 32 << 20 })
+	data, budget := reapitest.GenerateBlob(blobBytes), f.server.service.GetMemoryBudget()
+	name := f.FormatWriteName("blobs", reapitest.ComputeDigest(data))
+	var input []byte
+	for offset := 0; offset < len(data); offset += requestBytes {
+		end := min(offset+requestBytes, len(data))
+		request := reapitest.EncodeMessage(&bytestream.WriteRequest{
+			ResourceName: name, WriteOffset: int64(offset), Data: data[offset:end], FinishWrite: end == len(data),
+		})
+		input = append(append(input, encodeLength(len(request))...), request...)
+	}
+	client := f.dialRaw(rootAuthorization, 1<<16)
+	streamID, windowBytes := client.startCall(writeMethod), streamWindowBytes
+	sendInput := func(part []byte) {
+		for frame := range slices.Chunk(part, maxFrameBytes) {
+			for windowBytes < len(frame) {
+				received, err := client.framer.ReadFrame()
+				require.NoError(t, err)
+				require.NotEqual(t, http2.FrameHeaders, received.Header().Type, "the call has ended early")
+				if update, isUpdate := received.(*http2.WindowUpdateFrame); isUpdate && update.StreamID == streamID {
+					windowBytes += int(update.Increment)
+				}
+			}
+			require.NoError(t, client.framer.WriteData(streamID, false, frame))
+			windowBytes -= len(frame)
+		}
+	}
+	sendInput(input[:2*maxFrameBytes])
+	f.waitForMemory(func(usedBytes int64) bool { return usedBytes > 200_000 })
+
+	waiting := budget.NewReservation()
+	defer waiting.Release()
+	require.NoError(t, waiting.IdentifySender("root", admission.KindStream, admission.KindStream))
+	require.True(t, waiting.ReserveMemory(26<<20, 0))
+	require.False(t, waiting.ReserveMemory(1, 0))
+	sendInput(input[2*maxFrameBytes:])
+	require.Equal(t, codes.OK, client.readCode())
 }

@@ -24,6 +24,8 @@ type uploadReader struct {
 	isFinished bool
 	// receivedBytes counts the data of all requests, which must not exceed limitBytes.
 	receivedBytes, limitBytes int64
+	// isLongInput is set from the call's beginLongInput until its endLongInput.
+	isLongInput bool
 	// err is the sticky result of Read.
 	err error
 }
@@ -47,7 +49,32 @@ func (r *uploadReader) receiveData() error {
 		return bazel.NewInvalidError("write_offset is %d, expected %d; an upload cannot be resumed", request.GetWriteOffset(), r.receivedBytes)
 	}
 	r.data, r.isFinished, r.receivedBytes = request.GetData(), request.GetFinishWrite(), r.receivedBytes+int64(len(request.GetData()))
+	if r.isFinished {
+		r.endInput()
+	}
 	return nil
+}
+
+// reserveMemory reserves byteCount, and laterBytes for use after the last request. Until then, a long upload's frames use those, or more.
+// expectedBytes estimates the data of all requests.
+func (r *uploadReader) reserveMemory(expectedBytes, byteCount, laterBytes int64) (err error) {
+	unreadBytes := min(expectedBytes-r.receivedBytes, streamWindowBytes)
+	if r.isFinished {
+		return r.call.api.Memory.Grow(byteCount + laterBytes)
+	} else if unreadBytes <= maxShortInputBytes {
+		return r.call.api.Memory.GrowAfterWait(byteCount + laterBytes)
+	}
+	err = r.call.beginLongInput(byteCount+max(0, laterBytes-max(0, unreadBytes-r.call.windowBytes)), unreadBytes)
+	r.isLongInput = err == nil
+	return err
+}
+
+// endInput may be repeated.
+func (r *uploadReader) endInput() {
+	if r.isLongInput {
+		r.isLongInput = false
+		r.call.endLongInput()
+	}
 }
 
 func (r *uploadReader) checkLength() error {
@@ -90,7 +117,7 @@ func (r *uploadReader) readAll(expectedBytes, extraBytes int64) (data []byte, er
 		return r.data, cmp.Or(r.checkLength(), memory.Grow(extraBytes))
 	}
 	capacity := min(expectedBytes+expectedBytes/128+512, r.limitBytes) // zstd adds less to data that it cannot compress.
-	if err := memory.GrowAfterWait(capacity + extraBytes); err != nil {
+	if err := r.reserveMemory(expectedBytes, capacity, extraBytes); err != nil {
 		return nil, err
 	}
 	data = make([]byte, 0, capacity)
@@ -112,6 +139,7 @@ func (r *uploadReader) readAll(expectedBytes, extraBytes int64) (data []byte, er
 
 func (c *call) writeStream() error {
 	source := &uploadReader{call: c}
+	defer source.endInput()
 	if err := source.receiveData(); err != nil {
 		return err
 	}
@@ -160,10 +188,14 @@ func (c *call) storeSmallBlob(name resourceName, source *uploadReader) (object.E
 }
 
 func (c *call) storeLargeBlob(name resourceName, source *uploadReader) (object.ETag, error) {
+	size := name.digest.GetSizeBytes()
 	if !name.isCompressed {
+		if err := source.reserveMemory(size, 0, 0); err != nil {
+			return object.ETag{}, err
+		}
 		return c.cache.WriteStream(name.digest, source)
 	}
-	decoder, err := openDecompressor(&c.api.Memory, source)
+	decoder, err := openDecompressor(source, size)
 	if err != nil {
 		return object.ETag{}, err
 	}

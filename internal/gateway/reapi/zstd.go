@@ -8,7 +8,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"tenure/internal/gateway/admission"
 	"tenure/internal/gateway/bazel"
 )
 
@@ -50,8 +49,8 @@ type decompressingReader struct {
 	source *uploadReader
 }
 
-// openDecompressor charges the decoder to memory. The caller must close it, and limit what it reads.
-func openDecompressor(memory *admission.Reservation, source *uploadReader) (*decompressingReader, error) {
+// openDecompressor reserves the memory of the decoder and of source, whose blob has size bytes. The caller must close it, and limit what it reads.
+func openDecompressor(source *uploadReader, size int64) (*decompressingReader, error) {
 	input := bufio.NewReader(source)
 	start, _ := input.Peek(zstd.HeaderMaxSize)
 	var header zstd.Header
@@ -63,7 +62,7 @@ func openDecompressor(memory *admission.Reservation, source *uploadReader) (*dec
 	if windowBytes > maxWindowBytes {
 		return nil, bazel.NewInvalidError("the zstd frame needs a window of %d bytes; the limit is %d", windowBytes, maxWindowBytes)
 	}
-	if err := memory.Grow(int64(windowBytes) + decoderBytes); err != nil {
+	if err := source.reserveMemory(size, int64(windowBytes)+decoderBytes, 0); err != nil {
 		return nil, err
 	}
 	decoder, err := zstd.NewReader(input, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxWindow(windowBytes))
