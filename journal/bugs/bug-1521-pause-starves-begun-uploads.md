@@ -19,7 +19,7 @@ These are uploads/s in closed loops of 5 s, with the cluster and a Go client on 
 | 1,000 | 3 MB | 1 MB | 32 | 10 | 53 |
 
 **Cost.** A burst of such uploads waits less in the sockets. With 2 GiB, Bazel 7.7's 8,000 files of 150 KB got 7,400 to 10,000 refusals instead of 1,800 to 2,900, and one build of four was not cached. `c647f681` refused them 35,000 times.
-20,000 files of 20 KB still get none.
+20,000 files of 20 KB still get none. In one of three runs beside the first row's load, another access key had one upload of 8 MB refused.
 
 | Rejected | Why |
 |---|---|
