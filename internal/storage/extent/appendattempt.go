@@ -90,8 +90,7 @@ func (p *appendAttempt) handleResult(ended *call, hasPermitWaiters bool, err err
 func (p *appendAttempt) updateServer(ended *call, err error, now time.Duration) {
 	server := ended.server
 	if ended.isOverdue {
-		server.overdueCount.Add(-1)
-		server.markSlow(now)
+		server.removeOverdueAppend(now)
 	}
 	if p.upload.isBatch() {
 		if server.batchCount--; p.findPendingCall() == nil {
@@ -149,9 +148,7 @@ func (p *appendAttempt) recordDelay(now time.Duration) {
 		pending := &p.calls[index]
 		if pending.isPending() && !pending.isOverdue && age >= min(policy.hedgeDelay, policy.stallDuration) {
 			pending.isOverdue = true
-			if pending.server.overdueCount.Add(1) == 1 {
-				pending.server.overdueAt = now
-			}
+			pending.server.addOverdueAppend(p.startedAt, now)
 		}
 		if pending.phase == phaseSent && u.isLarge && isSaturated(pending.server, now-pending.sentAt) {
 			u.permits.recordCongestion(pending.server, now)

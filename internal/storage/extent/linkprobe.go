@@ -192,8 +192,13 @@ func (a *appender) steerChunk(u *upload, isRepeatDue bool, now time.Duration) fu
 		prober.roundCount, prober.nextRoundAt = 0, min(prober.nextRoundAt, now+linkProbeBackoff.MinDelay)
 		return a.startAppend(u, fast, a.placer.startPiece(u, fast), now).sendAppends
 	case isOnSlowLink && !isRepeatDue && now >= prober.nextRoundAt:
+		candidates := a.placer.listUsableTargets(u.class, now)
+		if len(candidates) == 0 { // An empty round would only postpone the probes of a standby.
+			prober.targets = nil
+			return nil
+		}
 		prober.targetsMap, prober.targetsClass = a.placer.routedMap, u.class
-		probed := prober.startRound(a.placer.listUsableTargets(u.class, now), now)
+		probed := prober.startRound(candidates, now)
 		return func() { a.sendProbes(probed, now) }
 	}
 	return nil

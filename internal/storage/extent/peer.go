@@ -26,6 +26,8 @@ const (
 	minStallDuration = 400 * time.Millisecond
 	// outOfServiceDelay is how long a server that returns no error must be silent, or complete no append, before a body gets a copy or a zone less.
 	outOfServiceDelay = 2 * time.Second
+	// maxDelayBalance limits how long a server's past delays count against it.
+	maxDelayBalance = 2 * outOfServiceDelay
 	// A server lags if it takes overdueFactor times as long as the fastest replica, and minLag longer, for maxLagCount batches in sequence.
 	minLag      = 10 * time.Millisecond
 	maxLagCount = 3
@@ -68,6 +70,8 @@ type peer struct {
 	slowLinkAt time.Duration
 	// overdueAt is when overdueCount last rose from 0.
 	overdueAt time.Duration
+	// delayBalance is the time with an overdue append, less the time without one, up to delayCountedUntil. It is between 0 and maxDelayBalance.
+	delayBalance, delayCountedUntil time.Duration
 	// batchCount is the number of batches that the server has not answered.
 	batchCount int
 	// fullUntil excludes the server's volumes after it has refused an append for lack of space. Each leaves garbage on its partner, which could fill that too.
@@ -93,8 +97,29 @@ func (p *peer) hasFailed(now time.Duration) bool {
 func (p *peer) isOutOfService(now time.Duration) bool {
 	state := p.health.GetState()
 	return state == rpc.PeerRefused || int64(now) < p.failingUntil.Load() || now < p.fullUntil ||
-		state == rpc.PeerSilent && p.health.GetFailureDuration() >= outOfServiceDelay ||
+		state == rpc.PeerSilent && (p.health.GetFailureDuration() >= outOfServiceDelay || p.hasDelayedWrites(now)) ||
 		p.overdueCount.Load() > 0 && now-max(p.overdueAt, p.acknowledgedAt) >= outOfServiceDelay
+}
+
+// hasDelayedWrites reports whether the server has an overdue append, and its recent delays add up to outOfServiceDelay.
+// It may store appends between those, and so never be out of service. It requires appender.mutex.
+func (p *peer) hasDelayedWrites(now time.Duration) bool {
+	return p.overdueCount.Load() > 0 && p.delayBalance+now-p.delayCountedUntil >= outOfServiceDelay
+}
+
+// addOverdueAppend counts an append that has been pending since startedAt. It requires appender.mutex.
+func (p *peer) addOverdueAppend(startedAt, now time.Duration) {
+	if p.overdueCount.Add(1) == 1 {
+		start := max(startedAt, p.delayCountedUntil)
+		p.overdueAt, p.delayBalance, p.delayCountedUntil = now, max(0, p.delayBalance-(start-p.delayCountedUntil)), start
+	}
+}
+
+// removeOverdueAppend follows the end of an append of addOverdueAppend. It requires appender.mutex.
+func (p *peer) removeOverdueAppend(now time.Duration) {
+	p.overdueCount.Add(-1)
+	p.delayBalance, p.delayCountedUntil = min(maxDelayBalance, p.delayBalance+now-p.delayCountedUntil), now
+	p.markSlow(now)
 }
 
 // hasQueue reports whether the server's last batch was recent, and took at least minLag. It requires appender.mutex.

@@ -238,8 +238,8 @@ func (p *placer) startPiece(u *upload, selected *target) record.Address {
 	return reserved.takeAddress(u)
 }
 
-// listUsableTargets returns the open volumes that have all replicas and zones, and no failing server: the healthiest first, and of those the ones of class.
-// The order is otherwise random.
+// listUsableTargets returns the open volumes that have all replicas, the zones of findBestRankInService, and no failing server:
+// the healthiest first, and of those the ones of class. The order is otherwise random.
 func (p *placer) listUsableTargets(class clustermap.VolumeClass, now time.Duration) (usable []*target) {
 	class = p.findUsedClass(class)
 	for classOffset := range lifetimeClassCount {
@@ -248,7 +248,8 @@ func (p *placer) listUsableTargets(class clustermap.VolumeClass, now time.Durati
 			usable = append(append(usable, targets[firstIndex:]...), targets[:firstIndex]...)
 		}
 	}
-	usable = slices.DeleteFunc(usable, func(candidate *target) bool { return !candidate.isUsable(now) || candidate.bestRank != rankHealthy })
+	requiredRank := min(p.findBestRankInService(class, now), rankSharedZone)
+	usable = slices.DeleteFunc(usable, func(candidate *target) bool { return !candidate.isUsable(now) || candidate.bestRank > requiredRank })
 	slices.SortStableFunc(usable, func(left, right *target) int { return cmp.Compare(left.getRank(now), right.getRank(now)) })
 	return usable
 }

@@ -40,13 +40,54 @@ func requireStandbyOnlyAfterTwoSeconds(
 	}
 }
 
+// Bug 1580. The server is never out of service, and stores a few chunks between its pauses.
+func TestRepeatedPausesDelayABodyOnlyOnce(t *testing.T) {
+	for _, pause := range []time.Duration{600 * time.Millisecond, 1800 * time.Millisecond} {
+		runWithZoneStandby(t, func(c *extenttest.Cluster, _, _ clustermap.VolumeID) {
+			isWritten := false
+			c.Gateway.Go(func() {
+				for !isWritten {
+					c.Servers[2].Process.Pause()
+					c.Sleep(pause)
+					c.Servers[2].Process.Resume()
+					c.Sleep(5 * time.Millisecond)
+				}
+			})
+			startedAt := c.Now()
+			c.Write(60 << 20)
+			isWritten = true
+			require.Less(t, c.Now()-startedAt, 4*time.Second, "pause=%v", pause)
+		})
+	}
+}
+
+// Bug 1580. No single write waits for 2 s, but the queue behind them would.
+func TestRepeatedPausesDelayOnlyTheFirstWrites(t *testing.T) {
+	runWithZoneStandby(t, func(c *extenttest.Cluster, _, _ clustermap.VolumeID) {
+		c.Write(100)
+		for index := range 6 {
+			c.Servers[2].Process.Pause()
+			c.Gateway.Go(func() {
+				startedAt := c.Now()
+				if c.Write(100); index >= 2 {
+					require.Less(t, c.Now()-startedAt, time.Second, "index=%d", index)
+				}
+			})
+			c.Sleep(1800 * time.Millisecond)
+			c.Servers[2].Process.Resume()
+			c.Sleep(50 * time.Millisecond)
+		}
+	})
+}
+
 func TestShortPauseCostsNoCopy(t *testing.T) {
 	runWithFallback(t, func(c *extenttest.Cluster, writeCopies func(int) clustermap.VolumeID, _, three, fallback clustermap.VolumeID) {
 		requireStandbyOnlyAfterTwoSeconds(t, c, c.Servers[2], func() clustermap.VolumeID { return writeCopies(3) }, three, fallback)
 	})
 }
 
-func TestShortPauseCostsNoZone(t *testing.T) {
+// runWithZoneStandby calls test with a volume in two zones, which needs c.Servers[2], and a volume in one zone.
+func runWithZoneStandby(t *testing.T, test func(c *extenttest.Cluster, spread, standby clustermap.VolumeID)) {
 	extenttest.Run(t, 1, 3, func(c *extenttest.Cluster) {
 		c.PublishMap(func(next *clustermap.Map) {
 			next.StorageServers = slices.Clone(next.StorageServers)
@@ -54,7 +95,12 @@ func TestShortPauseCostsNoZone(t *testing.T) {
 				next.StorageServers[index].Zone = zone
 			}
 		})
-		spread, standby := c.AddVolume(0, 2), c.AddVolume(0, 1)
+		test(c, c.AddVolume(0, 2), c.AddVolume(0, 1))
+	})
+}
+
+func TestShortPauseCostsNoZone(t *testing.T) {
+	runWithZoneStandby(t, func(c *extenttest.Cluster, spread, standby clustermap.VolumeID) {
 		requireStandbyOnlyAfterTwoSeconds(t, c, c.Servers[2], func() clustermap.VolumeID { return c.Write(100).Pieces[0].Volume }, spread, standby)
 	})
 }

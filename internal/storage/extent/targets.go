@@ -97,12 +97,16 @@ func (p *placer) findUsedClass(class clustermap.VolumeClass) clustermap.VolumeCl
 
 // findBestRankInService returns the lowest bestRank of the targets with the copy count of class that have no server out of service, or rankFallback.
 // No body gets fewer replicas or zones than that. So a target that is only slow, overloaded or about to be replaced is waited for.
+// A zone is not waited for once its server has delayed writes for outOfServiceDelay in all.
 func (p *placer) findBestRankInService(class clustermap.VolumeClass, now time.Duration) rank {
 	best := rankFallback
 	for classOffset := range lifetimeClassCount {
 		for _, open := range p.getTargets(class, classOffset) {
-			if open.bestRank < best && !slices.ContainsFunc(open.servers, func(server *peer) bool { return server.isOutOfService(now) }) {
-				best = open.bestRank
+			if open.bestRank >= best || slices.ContainsFunc(open.servers, func(server *peer) bool { return server.isOutOfService(now) }) {
+				continue
+			}
+			if best = open.bestRank; slices.ContainsFunc(open.servers, func(server *peer) bool { return server.hasDelayedWrites(now) }) {
+				best = rankSharedZone
 			}
 		}
 	}
