@@ -17,6 +17,6 @@ From 2 s on, an overdue server no longer holds back a volume with a zone less, a
 
 **Cost.** A server that is overdue for most of the time costs new bodies its zone, until one copy has moved.
 
-**What remains.** With three copies on exactly three hosts, a server that answers probes and stores some appends is waited for, as in c647f681.
+**What remains.** With three copies on exactly three hosts, a server that answers probes and stores some appends is waited for, as in c647f681. Pauses below 0.4 s are [bug 1581](bug-1581-short-pauses-delay-large-writes.md).
 
 **Tests.** `TestRepeatedPausesDelayABodyOnlyOnce` and `TestRepeatedPausesDelayOnlyTheFirstWrites`.

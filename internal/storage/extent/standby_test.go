@@ -1,6 +1,7 @@
 package extent_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/storage/extent/extenttest"
 )
 
@@ -40,25 +42,40 @@ func requireStandbyOnlyAfterTwoSeconds(
 	}
 }
 
-// Bug 1580. The server is never out of service, and stores a few chunks between its pauses.
+// measureWriteBesidePauses returns the duration of a write of size bytes, during which c.Servers[2] runs for 5 ms after each pause.
+func measureWriteBesidePauses(c *extenttest.Cluster, size int, pause time.Duration) time.Duration {
+	isWritten, startedAt := false, c.Now()
+	c.Gateway.Go(func() {
+		for !isWritten {
+			c.Servers[2].Process.Pause()
+			c.Sleep(pause)
+			c.Servers[2].Process.Resume()
+			c.Sleep(5 * time.Millisecond)
+		}
+	})
+	c.Write(size)
+	isWritten = true
+	return c.Now() - startedAt
+}
+
+// Bug 1580. The server stores a few chunks between its pauses.
 func TestRepeatedPausesDelayABodyOnlyOnce(t *testing.T) {
 	for _, pause := range []time.Duration{600 * time.Millisecond, 1800 * time.Millisecond} {
 		runWithZoneStandby(t, func(c *extenttest.Cluster, _, _ clustermap.VolumeID) {
-			isWritten := false
-			c.Gateway.Go(func() {
-				for !isWritten {
-					c.Servers[2].Process.Pause()
-					c.Sleep(pause)
-					c.Servers[2].Process.Resume()
-					c.Sleep(5 * time.Millisecond)
-				}
-			})
-			startedAt := c.Now()
-			c.Write(60 << 20)
-			isWritten = true
-			require.Less(t, c.Now()-startedAt, 4*time.Second, "pause=%v", pause)
+			require.Less(t, measureWriteBesidePauses(c, 60<<20, pause), 4*time.Second, "pause=%v", pause)
 		})
 	}
+}
+
+// No chunk is overdue after such a pause.
+func TestPausesBelowTheStallDurationDelayABodyOnlyOnce(t *testing.T) {
+	var violation error
+	runWithZoneStandby(t, func(c *extenttest.Cluster, _, _ clustermap.VolumeID) {
+		if duration := measureWriteBesidePauses(c, 120<<20, 350*time.Millisecond); duration >= 4*time.Second {
+			violation = fmt.Errorf("the write took %v, expected less than 4s", duration)
+		}
+	})
+	knownissue.Check(t, 1581, violation)
 }
 
 // Bug 1580. No single write waits for 2 s, but the queue behind them would.
