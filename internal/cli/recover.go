@@ -192,8 +192,7 @@ func printLosses(output io.Writer, plan *recovery.Plan) error {
 	}
 	_, err := fmt.Fprintln(output, "Objects, replacements and deletes since a backend disk's snapshot was taken, or since it last served clients,\n"+
 		"may be undone, and so may those of the 10 s before that. The disks do not record that time.\n"+
-		"An older object is lost if its volume was collected later, because it was replaced, deleted or moved.\n"+
-		"A storage server that the configuration lacks is declared lost.")
+		"An older object is lost if its volume was collected later, because it was replaced, deleted or moved.")
 	return err
 }
 

@@ -6,8 +6,8 @@ The backend snapshots preceded the drain and removal of most storage servers. Af
 
 **Cause.** `Draft.AcceptLoss` keeps the old map's storage servers as witnesses and as replicas, and `Draft.AdoptVolumes` skips the volumes that this map already lists.
 
-**Fix.** As for [bug 1439](bug-1439-moved-volumes-are-marked-as-lost.md), the map lists the holders. It also declares lost each storage server that the configuration lacks, which is then no witness. No plan admits the disk of such a server, so nothing more is given up. Dropping it from the map lost, since collected volumes still refer to it.
+**Fix.** As for [bug 1439](bug-1439-moved-volumes-are-marked-as-lost.md), the map lists the holders. It also drains each storage server that the configuration lacks, which is then no witness. Declaring it lost was [bug 1590](bug-1590-recovery-declares-unconfigured-servers-lost.md). Dropping it from the map lost, since collected volumes still refer to it.
 
-**Cost.** It needs cluster version 13. Volumes that were collected before the removal are reported as lost until collection removes them.
+**Cost.** It needs cluster version 13. Objects whose volumes were collected before the removal wait for `tenure drain --lost`.
 
 **Test.** `TestRecoveryWaitsForNoRemovedStorageServer`, which now reads the moved object.

@@ -8,6 +8,6 @@ Every host was inspected. The planning host's file preceded the addition of two 
 
 **Fix.** A report of any other node is an error, and the plan's output states that rule. Treating such servers as absent lost, since each recovery after a removal would need `drain --lost`.
 
-**Cost.** A server that was neither inspected nor configured is still declared lost, and the output cannot name it, since the command decodes no map.
+**Cost.** A server that was neither inspected nor configured was still declared lost, until [bug 1590](bug-1590-recovery-declares-unconfigured-servers-lost.md) reversed that rule.
 
 **Test.** `TestReportOfAServerThatTheConfigurationLacksIsRefused`.

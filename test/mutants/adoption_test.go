@@ -12,6 +12,8 @@ func init() {
 			setTest("internal/cluster/clustermap", holdersTest),
 		newMutant(27, "a recovery forgets the absent source of a partial copy", adoption, "[]string{volume.Replicas[index].Server}", "nil").
 			setTest("internal/cluster/clustermap", holdersTest),
+		newMutant(2, "a recovery declares an unconfigured server lost", adoption, "d.SetDrained(listed.Name, true)", "d.DeclareLost(listed.Name)").
+			setTest("internal/cluster/clustermap", holdersTest),
 		newMutant(32, "a recovery keeps absent witnesses", "cluster/witness/publisher.go", " && listed.BootID != clustermap.AbsentBootID", "").
 			setTest("internal/cluster/witness", "TestAbsentServerIsNoWitnessUntilItRegisters"),
 	)

@@ -7,21 +7,23 @@ import (
 	"slices"
 )
 
-// AbsentBootID is the BootID of a storage server that a recovery has named absent. It has recorded nothing since, so it is no witness until it registers (R32).
+// AbsentBootID is the BootID of a storage server whose disk a recovery lacks. It has recorded nothing since, so it is no witness until it registers (R32).
 const AbsentBootID BootID = math.MaxUint64
 
 // VolumeHolders has, for each volume, the names of the storage servers whose disks have a replica of it.
 type VolumeHolders map[VolumeID][]string
 
-// AdoptStorageServers lists the remaining servers that joined in an abandoned history (R32). It declares lost
-// those that are neither remaining nor in absentNames: they were removed in that history, and no recovery admits their disks.
+// AdoptStorageServers lists the remaining servers that joined in an abandoned history (R32). It drains those that are neither remaining nor
+// in absentNames, since the configuration lacks them. None is declared lost: its disk, or an absent one that took over its replicas, may return (R2).
 func (d *Draft) AdoptStorageServers(remaining []StorageServer, absentNames []string) {
 	for _, listed := range d.base.StorageServers {
-		if slices.Contains(absentNames, listed.Name) {
-			listed.BootID = AbsentBootID
-			d.putStorageServer(listed)
-		} else if !slices.ContainsFunc(remaining, func(server StorageServer) bool { return server.Name == listed.Name }) {
-			d.DeclareLost(listed.Name)
+		if slices.ContainsFunc(remaining, func(server StorageServer) bool { return server.Name == listed.Name }) {
+			continue
+		}
+		listed.BootID = AbsentBootID
+		d.putStorageServer(listed)
+		if !slices.Contains(absentNames, listed.Name) {
+			d.SetDrained(listed.Name, true)
 		}
 	}
 	for _, server := range remaining {

@@ -23,8 +23,9 @@ func TestAcceptedLossRecordsTheHoldersOfAMovedVolume(t *testing.T) {
 		"source is absent":        {holderNames: []string{"d"}, absentNames: []string{"a", "b"}, expectedNames: []string{"d", "b"}, formerNames: []string{"a"}},
 		"absent beside emptied":   {holderNames: []string{"d"}, absentNames: []string{"a"}, expectedNames: []string{"a", "d"}},
 		"two holders, one absent": {holderNames: []string{"d", "e"}, absentNames: []string{"a"}, expectedNames: []string{"e", "d"}, formerNames: []string{"a"}},
-		"one listed was removed":  {holderNames: []string{"b", "d"}, removedNames: []string{"a"}, expectedNames: []string{"d", "b"}},
-		"both listed are removed": {holderNames: []string{"d", "e"}, removedNames: []string{"a", "b"}, expectedNames: []string{"d", "e"}},
+		"one listed was removed":  {holderNames: []string{"b", "d"}, removedNames: []string{"a"}, expectedNames: []string{"a", "b"}},
+		"both listed are removed": {holderNames: []string{"d", "e"}, removedNames: []string{"a", "b"}, expectedNames: []string{"d", "b"}, formerNames: []string{"a"}},
+		"all holders are absent":  {absentNames: []string{"d", "e"}, removedNames: []string{"a", "b"}, expectedNames: []string{"a", "b"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var remaining []clustermap.StorageServer
@@ -46,8 +47,9 @@ func TestAcceptedLossRecordsTheHoldersOfAMovedVolume(t *testing.T) {
 			require.Equal(t, testCase.formerNames, volume.FormerServers)
 			for _, server := range recovered.StorageServers {
 				require.Equal(t, volume.HasServer(server.Name), volume.IsAssignedTo(server.Name, server.DiskID), server.Name)
-				require.Equal(t, slices.Contains(testCase.removedNames, server.Name), server.Lost, server.Name)
-				require.Equal(t, slices.Contains(testCase.absentNames, server.Name), server.BootID == clustermap.AbsentBootID, server.Name)
+				require.False(t, server.Lost, server.Name)
+				require.Equal(t, slices.Contains(testCase.removedNames, server.Name) || earlier.IsDrained(server.Name), server.Draining, server.Name)
+				require.Equal(t, !slices.Contains(remainingNames, server.Name), server.BootID == clustermap.AbsentBootID, server.Name)
 			}
 		})
 	}

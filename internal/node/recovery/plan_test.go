@@ -9,7 +9,7 @@ import (
 	"tenure/internal/node/datadir"
 )
 
-// The plan would declare that server lost.
+// The plan would drain that server, and lock out its disk.
 func TestReportOfAServerThatTheConfigurationLacksIsRefused(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
