@@ -122,7 +122,21 @@ func (c *Client) verifyPiece(pointer object.Piece, bucket clustermap.BucketID) (
 	if piece.countCopies(CopyGood) > 0 && len(copies) < c.Watcher.GetMap().GetCopyCount(bucket) {
 		piece.Copies = append(piece.Copies, Copy{State: CopyPending, Error: "repair has yet to add this copy"})
 	}
+	piece.addFormerCopies(c.Watcher.GetMap())
 	return piece, nil
+}
+
+// addFormerCopies keeps p from counting as lost while a former server of its volume, which is not declared lost, may hold it (R27).
+func (p *Piece) addFormerCopies(current *clustermap.Map) {
+	volume := current.FindVolume(p.Volume)
+	if volume == nil || !p.hasOnlyCopies(CopyDamaged) {
+		return
+	}
+	for _, name := range volume.FormerServers {
+		if server := current.FindStorageServer(name); server != nil && !server.Lost {
+			p.Copies = append(p.Copies, Copy{Server: name, State: CopyUnreachable, Error: "the replicas have yet to merge the records of this former server"})
+		}
+	}
 }
 
 func (p *Piece) countCopies(state string) (count int) {
