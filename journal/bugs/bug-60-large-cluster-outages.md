@@ -32,6 +32,15 @@ No message changed, so processes of the previous release relay for these, and th
 
 Each figure for processes is from one run on four cores. At nice 17, the old code had already opened its probes' connections before the trigger. With half of the nodes of each release, the last row was 0.78 s and 2.3 s.
 
+The same 79 processes also ran on eight cores, with a CPU quota for each storage server from second 15 on. Each cell is one run, beside other work on the machine.
+
+| Quota, of a core | `c647f681`: failed requests; the longest | Now |
+|---|---|---|
+| 3.2% | 0; 4.3 s | 0; 1.8 s |
+| 2.6% | 24,489; 20 s, with no recovery | 0; 2.1 s |
+| 2.2% | 23,969; the same | 0; 2.0 s |
+| 1.9% | 24,679; the same | 0; 3.1 s |
+
 | Option that lost | Why |
 |---|---|
 | Only probe on an open connection | 540 connections instead of 564, since the relays open the same ones |
