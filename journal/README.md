@@ -142,6 +142,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Figures of `a4729481` on one machine](figures-of-a4729481.md)
 - [Figures of the sixth release on one machine](figures-of-dfb4f638.md)
 - [The seventh release beside three earlier builds and the floor](seventh-release-comparisons.md)
+- [What the eighth release's fixes cost in speed](cost-of-the-eighth-release.md)
 - [The figures of runs on separate machines](figures-on-separate-machines.md)
 - [Tiers of tests, and lanes in CI](test-tiers.md)
 - [A schema for each type, in place of one digest](schemas.md)
