@@ -14,6 +14,8 @@ func init() {
 			setTest("internal/cluster/clustermap", holdersTest),
 		newMutant(2, "a recovery declares an unconfigured server lost", adoption, "d.SetDrained(listed.Name, true)", "d.DeclareLost(listed.Name)").
 			setTest("internal/cluster/clustermap", holdersTest),
+		newMutant(2, "a recovery lists a holder that is declared lost", adoption, "changed.Lost = false", "changed.Lost = server.Lost").
+			setTest("internal/cluster/clustermap", "TestAcceptedLossRevokesTheDeclaredLossOfANewHolder"),
 		newMutant(32, "a recovery keeps absent witnesses", "cluster/witness/publisher.go", " && listed.BootID != clustermap.AbsentBootID", "").
 			setTest("internal/cluster/witness", "TestAbsentServerIsNoWitnessUntilItRegisters"),
 	)

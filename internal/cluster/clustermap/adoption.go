@@ -49,6 +49,7 @@ func (d *Draft) AdoptMovedReplicas(holders VolumeHolders, remainingNames []strin
 		changed, hasListedHolder := *d.FindVolume(volume.ID), slices.ContainsFunc(holders[volume.ID], volume.RefersTo)
 		changed.Replicas = slices.Clone(volume.Replicas)
 		replaceReplica := func(index int) {
+			d.revokeDeclaredLoss(substitutes[0].Name)
 			changed.Replicas[index], substitutes = Replica{Server: substitutes[0].Name, Disk: substitutes[0].DiskID}, substitutes[1:]
 			changed.State = max(changed.State, VolumeSealed)
 		}
@@ -95,7 +96,19 @@ func (d *Draft) AdoptVolumes(holders VolumeHolders) {
 		servers := slices.SortedStableFunc(slices.Values(d.StorageServers), func(left, right StorageServer) int { return cmp.Compare(rankServer(left), rankServer(right)) })
 		if second := slices.IndexFunc(servers, func(server StorageServer) bool { return server.Host != servers[0].Host }); second >= 0 {
 			replicas := AssignReplicas([]StorageServer{servers[0], servers[second]})
+			d.revokeDeclaredLoss(holders[id]...)
 			d.putVolume(Volume{ID: id, State: VolumeSealed, Class: ClassStable, CapacityBytes: capacityBytes, Replicas: replicas})
+		}
+	}
+}
+
+// revokeDeclaredLoss keeps the servers with names drained, but not declared lost: that declaration preceded the replicas that they have received since (R2).
+func (d *Draft) revokeDeclaredLoss(names ...string) {
+	for _, name := range names {
+		if server := d.FindStorageServer(name); server != nil {
+			changed := *server
+			changed.Lost = false
+			d.putStorageServer(changed)
 		}
 	}
 }

@@ -54,3 +54,24 @@ func TestAcceptedLossRecordsTheHoldersOfAMovedVolume(t *testing.T) {
 		})
 	}
 }
+
+// The planner gives up a volume as soon as all its servers are down and declared lost.
+func TestAcceptedLossRevokesTheDeclaredLossOfANewHolder(t *testing.T) {
+	const movedID, laterID = 1, 4
+	for _, id := range []clustermap.VolumeID{movedID, laterID} {
+		earlier := changeMap(newPlannedMap(), func(draft *clustermap.Draft) {
+			draft.DeclareLost("b")
+			draft.DeclareLost("c")
+		})
+		recovered := changeMap(earlier, func(draft *clustermap.Draft) {
+			holders := clustermap.VolumeHolders{id: {"c"}}
+			draft.AcceptLoss(earlier.GetPosition())
+			draft.AdoptMovedReplicas(holders, []string{"a", "b", "c"})
+			draft.AdoptVolumes(holders)
+		})
+		require.True(t, recovered.FindVolume(id).HasServer("c"), "volume=%d", id)
+		require.False(t, recovered.FindStorageServer("c").Lost, "volume=%d", id)
+		require.True(t, recovered.FindStorageServer("c").Draining, "volume=%d", id)
+		require.True(t, recovered.FindStorageServer("b").Lost, "volume=%d", id)
+	}
+}
