@@ -29,7 +29,10 @@ type diskLimitFixture struct {
 
 // runDiskLimitTest runs test for seedCount seeds on serverCount disks of cacheDiskBytes. mainBucket is no cache yet.
 func runDiskLimitTest(t *testing.T, serverCount, seedCount int, test func(*diskLimitFixture)) {
-	scenario := newPlacementScenario(3, 1, 6)
+	runDiskLimitScenario(t, newPlacementScenario(3, 1, 6), serverCount, seedCount, test)
+}
+
+func runDiskLimitScenario(t *testing.T, scenario Scenario, serverCount, seedCount int, test func(*diskLimitFixture)) {
 	scenario.StorageCount, scenario.Options.Controller.VolumeCapacityBytes = serverCount, cacheDiskBytes/128
 	// At these rates, a refill and a relocation outlast several rounds, as they do on real disks.
 	scenario.Options.Storage.TransferBytesPerSecond, scenario.Options.Collector.RelocationBytesPerSecond = cacheDiskBytes/30, cacheDiskBytes/200

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,15 +17,18 @@ import (
 	"tenure/internal/node/recovery"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/simulation/simulator"
 	"tenure/internal/tools/history"
 )
 
 // runRecoverCommand stops every node, plans as 'tenure recover' does, and starts them. It returns the losses that the command prints.
-func (c *cluster) runRecoverCommand(t *testing.T) []string {
+// The storage servers in unconfigured stay stopped, and the plan lacks them.
+func (c *cluster) runRecoverCommand(t *testing.T, unconfigured ...*node) []string {
 	for _, n := range c.nodes {
 		n.process.Crash()
 	}
+	c.nodes = slices.DeleteFunc(c.nodes, func(n *node) bool { return slices.Contains(unconfigured, n) })
 	c.Sleep(time.Second) // The simulated network has no cluster ID, so earlier messages must have been dropped.
 	operator := c.StartProcess(fmt.Sprint("operator-", c.Now()))
 	var backendDisks []*recovery.BackendDisk
@@ -37,7 +41,11 @@ func (c *cluster) runRecoverCommand(t *testing.T) []string {
 	for _, n := range c.listNodes(roleStorage) {
 		observations, err := witness.LoadObservations(&n.witnessStore)
 		require.NoError(t, err)
-		storageDisks = append(storageDisks, &recovery.StorageDisk{Name: n.name, Position: new(n.device.GetDisk()).GetPosition(), Observations: observations})
+		disk := &recovery.StorageDisk{Name: n.name, Position: new(n.device.GetDisk()).GetPosition(), Observations: observations}
+		if len(unconfigured) > 0 { // Only a plan that lists its servers can lack one.
+			disk.Server = c.maps.latest.FindStorageServer(n.name)
+		}
+		storageDisks = append(storageDisks, disk)
 	}
 	plan, losses, err := recovery.PlanDisks(backendDisks, storageDisks, nil)
 	require.NoError(t, err)
@@ -127,4 +135,22 @@ func TestRecoveryFromSnapshotsKeepsTheEarlierObjects(t *testing.T) {
 			require.NoError(t, writer.sendAttempt(writer.newGet(key)))
 		}
 	})
+}
+
+// No operator has drained that server, and its disk may return.
+func TestRecoveryWithAnUnconfiguredServerEvictsNothing(t *testing.T) {
+	var violation error
+	scenario := newPlacementScenario(3, 1, 6)
+	scenario.BackendCount, scenario.BackendModel = 3, backend.ModelOrdered
+	runDiskLimitScenario(t, scenario, 3, 1, func(f *diskLimitFixture) {
+		f.makeUnlimitedCache()
+		f.fillDisks(0.7, 1)
+		f.runRecoverCommand(f.t, f.listNodes(roleStorage)[0])
+		f.Sleep(20 * time.Second)
+		require.NotZero(f.t, f.maps.latest.LossAcceptedAt)
+		if evictedBytes := f.getEvictedBytes(); evictedBytes > 0 {
+			violation = fmt.Errorf("the cache has EvictedBytes=%d, expected 0", evictedBytes)
+		}
+	})
+	knownissue.Check(t, 1621, violation)
 }
