@@ -143,6 +143,23 @@ func TestCoverEndsWhenTheExcludedServerRejoins(t *testing.T) {
 	})
 }
 
+// The last heartbeat of server 1 to server 0 has failed when the check arrives (bug 1630).
+func TestExclusionCheckWaitsForASurvivorThatHasJustStarted(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		checkExclusion := func() error {
+			request := &backendrpc.ExcludeRequest{Name: c.topology.Servers[2].Name}
+			_, err := backendrpc.CheckExclusion.Call(c.clientProcess.GetEndpoint(), c.servers[1].GetPeer(), 2*c.options.PeerTimeout, request)
+			return err
+		}
+		c.crashAllServers()
+		c.startServer(1)
+		require.ErrorContains(t, checkExclusion(), "two of the three must run")
+		c.startServer(0)
+		require.NoError(t, checkExclusion())
+	})
+}
+
 func TestOperatorExcludesServerThatDoesNotReturnFromPowerLoss(t *testing.T) {
 	t.Parallel()
 	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {

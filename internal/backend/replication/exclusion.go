@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -125,9 +126,19 @@ func (s *Server) handleMergeDisks(*rpc.Empty) (*rpc.Empty, error) {
 	return &rpc.Empty{}, nil
 }
 
+var errSurvivorUnreached = errors.New("two of the three must run, and 'tenure status' says why one waits")
+
+// handleCheckExclusion waits up to Options.PeerTimeout for a heartbeat of the other survivor, which may have started since the last call to it.
 func (s *Server) handleCheckExclusion(request *backendrpc.ExcludeRequest) (*rpc.Empty, error) {
-	_, err := s.listPeersToWaive(request.Name)
-	return &rpc.Empty{}, err
+	runtime := s.endpoint.Runtime
+	deadline := runtime.Now() + s.options.PeerTimeout
+	for {
+		_, err := s.listPeersToWaive(request.Name)
+		if !errors.Is(err, errSurvivorUnreached) || runtime.Now() >= deadline {
+			return &rpc.Empty{}, err
+		}
+		runtime.Sleep(s.options.RetryInterval)
+	}
 }
 
 // listPeersToWaive returns the peer with name of each replica set that holds keys, or an error if any of those sets refuses.
@@ -162,7 +173,7 @@ func (r *replicaSet) checkForcedExclusion(membership *backendrpc.Membership, rem
 	case (remoteState.heartbeat != nil || remoteState.lineage != nil) && !remoteState.isFailing:
 		return false, fmt.Errorf("%s answers %s, so it needs no exclusion", remote.name, selfName)
 	case survivorState.isFailing || isUnrecorded && (survivorState.lineage == nil || !remoteState.isFailing):
-		return false, fmt.Errorf("%s does not reach %s either; two of the three must run, and 'tenure status' says why one waits", selfName, survivor.name)
+		return false, fmt.Errorf("%s does not reach %s either; %w", selfName, survivor.name, errSurvivorUnreached)
 	case r.isCoveredBySurvivor(membership, remote):
 	case membership.RecoverySources[remote.position]:
 		return false, fmt.Errorf("%s has yet to merge %s, whose disk the recovery has named; start it, or run 'tenure recover' again with --absent %[2]s",
