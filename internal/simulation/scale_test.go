@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"log/slog"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -20,6 +21,10 @@ import (
 // options, and cuts the power of the controller and of a tenth of the metadata servers at once.
 func TestLargeClusterFormsAndSurvivesLosses(t *testing.T) {
 	t.Parallel()
+	if !testing.Short() {
+		// With this cluster, the heap reaches the memory limit of TestMain, at which the garbage collector runs continuously.
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(16 << 30))
+	}
 	scenario := Scenario{
 		BackendModel: backend.ModelWideColumn, Mode: ModeSingle, Options: role.GetDefaultOptions(),
 		BackendCount: *processCount * 3 / 100, MetadataCount: *processCount / 10, GatewayCount: *processCount * 15 / 100,
