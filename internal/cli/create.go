@@ -29,22 +29,30 @@ It needs all backend servers and most storage servers, and fails if a node has d
 		if err := requestCreation(c, *timeout); err != nil {
 			return err
 		}
-		if err := waitUntilHealthy(c, *timeout); err != nil {
+		status, err := waitUntilHealthy(c, *timeout)
+		if err != nil {
 			return fmt.Errorf("the cluster is created, but not yet healthy: %w; see 'tenure status --wait 10m'", err)
 		}
-		c.printf("The cluster is created and healthy.\n")
+		c.printf("The cluster is created and %s.\n", describeSettledHealth(status))
 		return nil
 	})
 }
 
-func waitUntilHealthy(c adminContext, timeout time.Duration) error {
-	_, err := pollStatus(c, timeout, func(status *admin.Status) (string, error) {
+// describeSettledHealth names the problems that waitUntilHealthy does not wait for.
+func describeSettledHealth(status *admin.Status) string {
+	if status.Healthy {
+		return "healthy"
+	}
+	return "serves requests, but " + status.FormatProblems()
+}
+
+func waitUntilHealthy(c adminContext, timeout time.Duration) (*admin.Status, error) {
+	return pollStatus(c, timeout, func(status *admin.Status) (string, error) {
 		if status.IsSettled() {
 			return "", nil
 		}
 		return status.FormatProblems(), nil
 	})
-	return err
 }
 
 func requestCreation(c adminContext, timeout time.Duration) error {

@@ -70,10 +70,11 @@ func restoreCluster(ctx context.Context, from *sourceFlags, settings *config.Con
 	if count := lostCount.Load(); count > 0 {
 		fmt.Fprintf(output, "Objects or parts without their bytes: %d. Their reads fail until they are overwritten or deleted; 'tenure fsck' lists them.\n", count)
 	}
-	if err := waitUntilHealthy(adminContext{Client: client, progress: progress}, restoreWaitTimeout); err != nil {
+	status, err := waitUntilHealthy(adminContext{Client: client, progress: progress}, restoreWaitTimeout)
+	if err != nil {
 		return fmt.Errorf("the cluster is restored, but not yet healthy: %w; see 'tenure status --wait 10m'", err)
 	}
-	fmt.Fprintln(output, "The cluster is restored and healthy. It has no backup: start one into a new archive.")
+	fmt.Fprintf(output, "The cluster is restored and %s. It has no backup: start one into a new archive.\n", describeSettledHealth(status))
 	return nil
 }
 

@@ -34,7 +34,7 @@ version, or if the condition of --wait or --safe-to-stop does not hold.`,
 	flags.StringArrayVar(&options.stoppedNames, "safe-to-stop", nil,
 		"only report whether the node, host or zone `NAME` can be stopped now; repeat it for several at once")
 	flags.DurationVar(&options.timeout, "wait", 0, "show progress for at most this long, until NAME is safe to stop, "+
-		"or the cluster is healthy apart from refused or stalled requests, limits and differing settings")
+		"or the cluster is healthy apart from refused or stalled requests, limits, differing settings and a few slow owners without shards")
 	bindAdminAction(command, func(c adminContext) error {
 		readStatus := c.ReadStatus
 		if options.timeout > 0 && len(options.stoppedNames) == 0 {

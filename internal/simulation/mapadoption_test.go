@@ -78,7 +78,8 @@ func TestOwnerAdoptsAMoveBetweenOtherOwnersWhileNoWitnessAnswers(t *testing.T) {
 			return slices.ContainsFunc(f.maps.latest.Shards, func(shard clustermap.Shard) bool { return shard.Releasing })
 		})
 		for _, witness := range f.listNodes(roleStorage) {
-			f.Schedule(time.Second, f.DegradeLinks(simulator.Degradation{Source: observer.getPeer().Address, Destination: witness.getPeer().Address, Delay: time.Second}))
+			stall := simulator.Degradation{Source: observer.getPeer().Address, Destination: witness.getPeer().Address, Delay: time.Second}
+			f.Schedule(time.Second, f.DegradeLinks(stall))
 		}
 		f.waitUntilEmpty(drained, time.Second)
 		version := f.maps.latest.Version

@@ -53,7 +53,20 @@ func describeDifference(running, configured map[string]string) string {
 // IsSettled reports whether no recovery is outstanding. Configuration mismatches last throughout a
 // rolling restart, refusals last for as long as clients send those requests, a limit until an operator acts, and a stall has its own cause or has ended.
 func (s *Status) IsSettled() bool {
-	return !slices.ContainsFunc(s.Problems, func(problem Problem) bool {
-		return !slices.Contains([]ProblemKind{KindConfigurationMismatch, KindRequestsRefused, KindRequestsStalled, KindLimitReached}, problem.Kind)
-	})
+	settledKinds := []ProblemKind{KindConfigurationMismatch, KindRequestsRefused, KindRequestsStalled, KindLimitReached}
+	if s.areSlowOwnersReplaced() {
+		settledKinds = append(settledKinds, KindOwnerSlow)
+	}
+	return !slices.ContainsFunc(s.Problems, func(problem Problem) bool { return !slices.Contains(settledKinds, problem.Kind) })
+}
+
+// membersPerSlowOwner is the number of metadata servers for each slow one in a settled cluster. A large cluster nearly always has some.
+const membersPerSlowOwner = 5
+
+// areSlowOwnersReplaced reports whether no slow owner holds a shard, and at most one in membersPerSlowOwner members is slow.
+func (s *Status) areSlowOwnersReplaced() bool {
+	members := s.listNodeNames(func(node *NodeStatus) bool { return node.Metadata != nil })
+	slowOwners := s.listNodeNames((*NodeStatus).isSlow)
+	return len(slowOwners)*membersPerSlowOwner <= len(members) &&
+		!slices.ContainsFunc(slowOwners, func(name string) bool { return s.FindNode(name).Metadata.ShardCount > 0 })
 }

@@ -48,7 +48,8 @@ func (c *Cluster) WaitForHealth() (status *admin.Status) {
 	c.t.Helper()
 	c.WaitForState("the cluster has no problem", func() (bool, any) {
 		status = c.GetAdminClient().ReadStatus()
-		return status.IsSettled() && status.FindProblem(admin.KindConfigurationMismatch) == nil, status.Problems
+		hasLastingProblem := status.FindProblem(admin.KindConfigurationMismatch) != nil || status.FindProblem(admin.KindOwnerSlow) != nil
+		return status.IsSettled() && !hasLastingProblem, status.Problems
 	})
 	return status
 }
