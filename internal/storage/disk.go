@@ -45,7 +45,7 @@ type File interface {
 	// Read fills data, with zeros where the file has a hole or has ended.
 	Read(offset int64, data []byte) error
 	// Write stores the concatenation of buffers, and returns once that and the file's name
-	// are durable. After an error or a crash, any part of it may be stored. It returns ErrUnlinked for a deleted file.
+	// are durable. After an error or a crash, any part of it may be stored. It returns ErrUnlinked for a deleted or renamed file.
 	Write(offset int64, buffers ...[]byte) error
 	// Sync makes the file's name and the interrupted writes of an earlier process durable.
 	// After an error those writes may be lost, even if a later call succeeds.

@@ -55,7 +55,8 @@ func TestFilesOfAnUnmountedDiskAreNotReportedAsAbsent(t *testing.T) {
 			_, openErr := disk.OpenExtent(1, 1, false)
 			_, createErr := disk.OpenExtent(1, 2, true)
 			_, catalogErr := disk.ReadCatalog(1)
-			for index, err := range []error{listErr, extentsErr, openErr, createErr, catalogErr, disk.WriteCatalog(1, nil), disk.Probe(), file.CheckName()} {
+			writeErr := file.Write(0, buffer.Allocate(record.Size).Bytes)
+			for index, err := range []error{listErr, extentsErr, openErr, createErr, catalogErr, writeErr, disk.WriteCatalog(1, nil), disk.Probe(), file.CheckName()} {
 				require.Error(t, err, "index=%d", index)
 				require.NotErrorIs(t, err, fs.ErrNotExist, "index=%d", index)
 				require.NotErrorIs(t, err, storage.ErrUnlinked, "index=%d", index)

@@ -1,7 +1,6 @@
 package storage_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/platform/buffer"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/storage"
 	"tenure/internal/storage/record"
 )
@@ -23,10 +21,11 @@ func TestExtentThatWasMovedOutOfItsDirectoryAcceptsNoWrite(t *testing.T) {
 	data := buffer.Allocate(record.Size).Bytes
 	require.NoError(t, file.Write(0, data))
 	require.NoError(t, os.Rename(filepath.Join(directory, "volumes", "0000000001"), directory+".moved"))
-	var violation error
-	if err := file.Write(record.Size, data); !errors.Is(err, storage.ErrUnlinked) {
-		require.NoError(t, err)
-		violation = errors.New("P1: a write into an extent file outside data_dir succeeded, expected ErrUnlinked")
-	}
-	knownissue.Check(t, 1322, violation)
+	require.ErrorIs(t, file.Write(record.Size, data), storage.ErrUnlinked)
+
+	replacement, err := disk.OpenExtent(1, 1, true)
+	require.NoError(t, err)
+	defer replacement.Close()
+	require.NoError(t, replacement.Write(0, data))
+	require.ErrorIs(t, file.Write(record.Size, data), storage.ErrUnlinked, "the path leads to another file")
 }

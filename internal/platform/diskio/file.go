@@ -18,6 +18,7 @@ type File struct {
 	queue      *Queue
 	file       *os.File
 	descriptor int
+	identity   fileIdentity
 	// isDirect is false on a file system without direct I/O.
 	isDirect bool
 }
@@ -30,6 +31,10 @@ func (q *Queue) OpenFile(path string, extraFlags int) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
+	identity, err := readIdentity(int(file.Fd()), "", unix.AT_EMPTY_PATH)
+	if err != nil {
+		return nil, errors.Join(&fs.PathError{Op: "statx", Path: path, Err: err}, file.Close())
+	}
 	// EINVAL means that the file system has no direct I/O, and EPERM that another user owns the file.
 	flags := 0
 	for _, optional := range [...]int{unix.O_DIRECT, unix.O_NOATIME} {
@@ -41,7 +46,7 @@ func (q *Queue) OpenFile(path string, extraFlags int) (*File, error) {
 	}
 	// ext4 reads a missing block of a file's extent tree during submission, which would block the loop. Other file systems refuse the request.
 	_, _ = unix.IoctlRetInt(int(file.Fd()), precacheExtentsRequest)
-	return &File{queue: q, file: file, descriptor: int(file.Fd()), isDirect: flags&unix.O_DIRECT != 0}, nil
+	return &File{queue: q, file: file, descriptor: int(file.Fd()), identity: identity, isDirect: flags&unix.O_DIRECT != 0}, nil
 }
 
 // Write stores the concatenation of buffers at offset, and returns once it is durable, as after fdatasync.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 
@@ -17,10 +15,8 @@ import (
 
 // extentFile is a storage.File.
 type extentFile struct {
-	disk *Disk
-	file *diskio.File
-	// opened identifies the file that path named when it was opened.
-	opened       fs.FileInfo
+	disk         *Disk
+	file         *diskio.File
 	path         string
 	isNameSynced atomic.Bool
 }
@@ -35,22 +31,26 @@ func (f *extentFile) Write(offset int64, buffers ...[]byte) error {
 	if err := f.writeStaged(offset, buffers); err != nil {
 		return err
 	}
-	isLinked, err := f.file.IsLinked()
-	if err == nil && !isLinked {
-		return fmt.Errorf("write %s: %w", f.path, storage.ErrUnlinked)
-	}
-	if err != nil || f.isNameSynced.Load() {
+	if isAtPath, err := f.file.IsAtPath(); err != nil {
 		return err
+	} else if !isAtPath {
+		return fmt.Errorf("write %s: %w", f.path, sched.RunInGoroutine(f.disk.runtime, f.explainAbsence))
+	} else if f.isNameSynced.Load() {
+		return nil
 	}
 	return sched.RunInGoroutine(f.disk.runtime, f.syncName)
 }
 
 func (f *extentFile) CheckName() error {
-	current, err := os.Stat(f.path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(current, f.opened) {
-		return cmp.Or(f.disk.checkDirectory(), storage.ErrUnlinked)
+	if isAtPath, err := f.file.IsAtPath(); err != nil || isAtPath {
+		return err
 	}
-	return err
+	return f.explainAbsence()
+}
+
+// explainAbsence returns storage.ErrUnlinked, unless the whole disk is missing.
+func (f *extentFile) explainAbsence() error {
+	return cmp.Or(f.disk.checkDirectory(), storage.ErrUnlinked)
 }
 
 // writeStaged copies buffers to a huge page if they span many ordinary ones. The transport receives a large append into a huge page.

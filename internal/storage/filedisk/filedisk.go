@@ -147,11 +147,7 @@ func (d *Disk) openFile(path string, create bool) (storage.File, error) {
 	if err != nil {
 		return nil, d.confirmAbsence(err)
 	}
-	opened, err := file.Stat()
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return &extentFile{disk: d, file: file, opened: opened, path: path}, nil
+	return &extentFile{disk: d, file: file, path: path}, nil
 }
 
 // ReadCatalog implements storage.Disk.
