@@ -12,12 +12,12 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendtest"
 	"tenure/internal/backend/localstore"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/cluster/witness"
 	"tenure/internal/node/recovery"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/simulation/simulator"
 	"tenure/internal/tools/history"
 )
@@ -33,6 +33,7 @@ func (c *cluster) runRecoverCommand(t *testing.T, unconfigured ...*node) []strin
 	operator := c.StartProcess(fmt.Sprint("operator-", c.Now()))
 	var backendDisks []*recovery.BackendDisk
 	var storageDisks []*recovery.StorageDisk
+	var servers []clustermap.StorageServer
 	for _, n := range c.listNodes(roleBackend) {
 		disk, err := recovery.ReadBackendDisk(n.replicaDisk.Open(operator, 0), n.name)
 		require.NoError(t, err)
@@ -41,13 +42,12 @@ func (c *cluster) runRecoverCommand(t *testing.T, unconfigured ...*node) []strin
 	for _, n := range c.listNodes(roleStorage) {
 		observations, err := witness.LoadObservations(&n.witnessStore)
 		require.NoError(t, err)
-		disk := &recovery.StorageDisk{Name: n.name, Position: new(n.device.GetDisk()).GetPosition(), Observations: observations}
+		storageDisks = append(storageDisks, &recovery.StorageDisk{Name: n.name, Position: new(n.device.GetDisk()).GetPosition(), Observations: observations})
 		if len(unconfigured) > 0 { // Only a plan that lists its servers can lack one.
-			disk.Server = c.maps.latest.FindStorageServer(n.name)
+			servers = append(servers, *c.maps.latest.FindStorageServer(n.name))
 		}
-		storageDisks = append(storageDisks, disk)
 	}
-	plan, losses, err := recovery.PlanDisks(backendDisks, storageDisks, nil)
+	plan, losses, err := recovery.PlanDisks(backendDisks, storageDisks, servers, nil)
 	require.NoError(t, err)
 	for _, value := range plan.Values { // The ledger must know each value that a get may return.
 		require.NoError(t, c.monitor.Wrap(operator, backendtest.NewMemory()).Put(mapstore.GetPartition(), value.Key, value.Value))
@@ -139,7 +139,6 @@ func TestRecoveryFromSnapshotsKeepsTheEarlierObjects(t *testing.T) {
 
 // No operator has drained that server, and its disk may return.
 func TestRecoveryWithAnUnconfiguredServerEvictsNothing(t *testing.T) {
-	var violation error
 	scenario := newPlacementScenario(3, 1, 6)
 	scenario.BackendCount, scenario.BackendModel = 3, backend.ModelOrdered
 	runDiskLimitScenario(t, scenario, 3, 1, func(f *diskLimitFixture) {
@@ -148,9 +147,6 @@ func TestRecoveryWithAnUnconfiguredServerEvictsNothing(t *testing.T) {
 		f.runRecoverCommand(f.t, f.listNodes(roleStorage)[0])
 		f.Sleep(20 * time.Second)
 		require.NotZero(f.t, f.maps.latest.LossAcceptedAt)
-		if evictedBytes := f.getEvictedBytes(); evictedBytes > 0 {
-			violation = fmt.Errorf("the cache has EvictedBytes=%d, expected 0", evictedBytes)
-		}
+		require.Zero(f.t, f.getEvictedBytes())
 	})
-	knownissue.Check(t, 1621, violation)
 }

@@ -6,7 +6,7 @@ The backend snapshots preceded the drain and removal of two storage servers. `te
 
 **Cause.** The fix of [bug 1437](bug-1437-recovery-waits-for-removed-servers.md) declared lost each storage server that the configuration lacks. Its volumes were then marked as lost, although the operator had given up no disk that holds them.
 
-**Fix.** `Draft.AdoptStorageServers` treats such a server as absent, and drains it. Declaring it lost once each of its volumes has a remaining holder lost, since that copy may be partial ([bug 1541](bug-1541-recovery-forgets-the-source-of-a-repair.md)).
+**Fix.** `Draft.AdoptStorageServers` treats such a server as absent. It also drained it, until [bug 1621](bug-1621-recovery-drain-evicts-a-cache.md). Declaring it lost once each of its volumes has a remaining holder lost, since that copy may be partial ([bug 1541](bug-1541-recovery-forgets-the-source-of-a-repair.md)).
 
 **Cost.** If both servers of a volume were removed, the map lists only one holder until collection has moved the objects. Objects whose volume no disk has wait for `tenure drain --lost`, as with c647f681.
 

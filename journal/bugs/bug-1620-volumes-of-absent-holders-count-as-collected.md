@@ -1,4 +1,4 @@
-# Bug 1620: after a recovery, volumes that only absent disks hold count as collected (open)
+# Bug 1620: after a recovery, volumes that only absent disks hold count as collected
 
 **Found by** an independent model, on processes of 9a5ebf16 and of c647f681.
 
@@ -8,6 +8,18 @@ In an ordinary bucket, reads got `500 DataLost` instead of 503, and the status a
 
 **Cause.** `storageView.isCollected` marks a volume as lost once all its listed replicas are empty, and no running server offers a handover. It ignores the servers that the recovery lacked. The fix of [bug 1439](bug-1439-moved-volumes-are-marked-as-lost.md) lists only the holders whose disks remain.
 
-**Why it is open.** No remaining disk tells a moved volume from a collected one. A fix must wait until each absent server has returned or is declared lost. The map would then have to keep such a server although it has no volume, and to list those that joined after the snapshots.
+**Fix.** No remaining disk tells a moved volume from a collected one, so the planner waits. A volume from before the recovery, of which no replica has records, is marked as lost only once every storage server is healthy or declared lost (`listUnlistedHolders`).
+That also holds if its listed servers are declared lost. Meanwhile the status counts it as unavailable and names the awaited servers, none of them leaves the map, and an empty disk does not replace one of two absent ones.
 
-**Test.** `TestEmptiedVolumeIsNotLostWhileUndeclaredServersAreAbsent` is expected to fail.
+The map must know those servers. The recovery therefore lists the absent ones that joined after the snapshots. It takes them from the configuration, and from the map that the newest storage disk has recorded (`identity.Disk.StoragePeers`).
+
+| Option that lost | Why |
+|---|---|
+| Wait only for servers with `AbsentBootID` | A returning server registers before it reports its handovers |
+| A flag for each absent server in the map | The kept map may precede the cluster version that has the field |
+| Never mark an emptied volume without an operator | Every recovery with all disks would need `tenure drain --lost` for healthy servers |
+
+**Cost.** Beside an absent or stopped server, objects of collected volumes get 503 instead of 500 until it returns or is declared lost. So do not-yet-collected empty volumes count as unavailable. `identity.json` grows by about 30 bytes for each storage server.
+Servers that joined after the snapshots are listed only from cluster version 13.
+
+**Test.** `TestEmptiedVolumeIsNotLostWhileUndeclaredServersAreAbsent` and the others in its file, and `TestRecoveryListsTheUnconfiguredServersThatTheNewestDiskRecords`.

@@ -1,4 +1,4 @@
-# Bug 1621: a recovery's drain of an unconfigured server evicts a cache at once (open)
+# Bug 1621: a recovery's drain of an unconfigured server evicts a cache at once
 
 **Found by** an independent model, on processes of 9a5ebf16. No release has it: it came with the fixes of [bug 1437](bug-1437-recovery-waits-for-removed-servers.md) and [bug 1590](bug-1590-recovery-declares-unconfigured-servers-lost.md).
 
@@ -8,6 +8,9 @@ With `--absent`, or with c647f681, nothing was evicted during `repair_delay`, in
 
 **Cause.** `Draft.AdoptStorageServers` drains a server that the configuration lacks. `repairPolicy.getRemainingDelay` gives a draining server no delay, and `diskLimit.applySurplus` makes room for all of a drain.
 
-**Why it is open.** The map does not tell that drain from an operator's, for which both are right. A fix could treat a draining server with `AbsentBootID` as failed until `repair_delay` has passed, which also delays the second copies after a real removal.
+**Fix.** The recovery drains no server. One that the configuration lacks is absent like any other, so its repair waits for `repair_delay`. `AbsentBootID` already keeps it from being a witness, which was the reason for the drain.
+A delay for draining servers with `AbsentBootID` lost: the map does not tell the recovery's drain from an operator's, which must not wait.
 
-**Test.** `TestRecoveryWithAnUnconfiguredServerEvictsNothing` is expected to fail.
+**Cost.** The status reports a server that was really removed as unreachable until the operator repeats its `tenure drain`, as the manual asks and as with c647f681.
+
+**Test.** `TestRecoveryWithAnUnconfiguredServerEvictsNothing`.

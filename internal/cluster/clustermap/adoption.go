@@ -13,22 +13,19 @@ const AbsentBootID BootID = math.MaxUint64
 // VolumeHolders has, for each volume, the names of the storage servers whose disks have a replica of it.
 type VolumeHolders map[VolumeID][]string
 
-// AdoptStorageServers lists the remaining servers that joined in an abandoned history (R32). It drains those that are neither remaining nor
-// in absentNames, since the configuration lacks them. None is declared lost: its disk, or an absent one that took over its replicas, may return (R2).
-func (d *Draft) AdoptStorageServers(remaining []StorageServer, absentNames []string) {
-	for _, listed := range d.base.StorageServers {
-		if slices.ContainsFunc(remaining, func(server StorageServer) bool { return server.Name == listed.Name }) {
-			continue
-		}
-		listed.BootID = AbsentBootID
-		d.putStorageServer(listed)
-		if !slices.Contains(absentNames, listed.Name) {
-			d.SetDrained(listed.Name, true)
+// AdoptStorageServers lists the known servers that joined in an abandoned history, and gives AbsentBootID to every server that is not in remainingNames (R32).
+// None is drained or declared lost: its disk, or an absent one that took over its replicas, may return (R2).
+func (d *Draft) AdoptStorageServers(known []StorageServer, remainingNames []string) {
+	for _, server := range known {
+		// An earlier recovery may have listed the server without knowing its disk.
+		if listed := d.FindStorageServer(server.Name); listed == nil || listed.DiskID == 0 && server.DiskID != 0 {
+			d.RegisterStorageServer(server, AbsentBootID)
 		}
 	}
-	for _, server := range remaining {
-		if d.FindStorageServer(server.Name) == nil {
-			d.RegisterStorageServer(server, 0)
+	for _, listed := range slices.Clone(d.StorageServers) {
+		if !slices.Contains(remainingNames, listed.Name) {
+			listed.BootID = AbsentBootID
+			d.putStorageServer(listed)
 		}
 	}
 }
@@ -88,7 +85,7 @@ func (d *Draft) AdoptVolumes(holders VolumeHolders) {
 			switch {
 			case slices.Contains(holders[id], server.Name):
 				return 0
-			case !server.Draining:
+			case !server.Draining && server.BootID != AbsentBootID:
 				return 1
 			}
 			return 2

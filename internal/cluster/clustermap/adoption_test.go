@@ -28,27 +28,31 @@ func TestAcceptedLossRecordsTheHoldersOfAMovedVolume(t *testing.T) {
 		"all holders are absent":  {absentNames: []string{"d", "e"}, removedNames: []string{"a", "b"}, expectedNames: []string{"a", "b"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var remaining []clustermap.StorageServer
+			var configured []clustermap.StorageServer
 			var remainingNames []string
 			for index, name := range []string{"a", "b", "c", "d", "e"} {
-				if !slices.Contains(testCase.absentNames, name) && !slices.Contains(testCase.removedNames, name) {
-					remaining = append(remaining, clustermap.StorageServer{Node: clustermap.Node{Name: name, Host: name}, DiskID: clustermap.DiskID(index + 1)})
+				if slices.Contains(testCase.removedNames, name) {
+					continue
+				}
+				configured = append(configured, clustermap.StorageServer{Node: clustermap.Node{Name: name, Host: name}, DiskID: clustermap.DiskID(index + 1)})
+				if !slices.Contains(testCase.absentNames, name) {
 					remainingNames = append(remainingNames, name)
 				}
 			}
 			earlier := newPlannedMap()
 			recovered := changeMap(earlier, func(draft *clustermap.Draft) {
 				draft.AcceptLoss(earlier.GetPosition())
-				draft.AdoptStorageServers(remaining, testCase.absentNames)
+				draft.AdoptStorageServers(configured, remainingNames)
 				draft.AdoptMovedReplicas(clustermap.VolumeHolders{sealedID: testCase.holderNames}, remainingNames)
 			})
+			require.Len(t, recovered.StorageServers, 5)
 			volume := recovered.FindVolume(sealedID)
 			require.Equal(t, testCase.expectedNames, volume.ListServers())
 			require.Equal(t, testCase.formerNames, volume.FormerServers)
 			for _, server := range recovered.StorageServers {
 				require.Equal(t, volume.HasServer(server.Name), volume.IsAssignedTo(server.Name, server.DiskID), server.Name)
 				require.False(t, server.Lost, server.Name)
-				require.Equal(t, slices.Contains(testCase.removedNames, server.Name) || earlier.IsDrained(server.Name), server.Draining, server.Name)
+				require.Equal(t, earlier.IsDrained(server.Name), server.Draining, server.Name)
 				require.Equal(t, !slices.Contains(remainingNames, server.Name), server.BootID == clustermap.AbsentBootID, server.Name)
 			}
 		})
@@ -74,4 +78,15 @@ func TestAcceptedLossRevokesTheDeclaredLossOfANewHolder(t *testing.T) {
 		require.True(t, recovered.FindStorageServer("c").Draining, "volume=%d", id)
 		require.True(t, recovered.FindStorageServer("b").Lost, "volume=%d", id)
 	}
+}
+
+// A replica that is assigned to no disk never catches up.
+func TestSecondRecoveryListsTheDiskOfAServerThatTheFirstHasLacked(t *testing.T) {
+	joined := clustermap.StorageServer{Node: clustermap.Node{Name: "d", Host: "d"}}
+	first := changeMap(newPlannedMap(), func(draft *clustermap.Draft) { draft.AdoptStorageServers([]clustermap.StorageServer{joined}, nil) })
+	joined.DiskID = 7
+	second := changeMap(first, func(draft *clustermap.Draft) {
+		draft.AdoptStorageServers([]clustermap.StorageServer{joined}, []string{"d"})
+	})
+	require.Equal(t, joined.DiskID, second.FindStorageServer("d").DiskID)
 }

@@ -4,7 +4,11 @@
 // configuration cannot tell creations apart: an operator may empty every directory and create again with the same file.
 package identity
 
-import "tenure/internal/cluster/clustermap"
+import (
+	"strings"
+
+	"tenure/internal/cluster/clustermap"
+)
 
 // Disk is what the disk of a storage or backend server records about itself. The zero value describes an empty disk.
 type Disk struct {
@@ -23,6 +27,32 @@ type Disk struct {
 	TermID       clustermap.TermID   `json:"term_id,string,omitempty"`
 	NextVolumeID clustermap.VolumeID `json:"next_volume_id,omitempty"`
 	NextBucketID clustermap.BucketID `json:"next_bucket_id,omitempty"`
+	// StoragePeers has NAME@ADDRESS for each storage server of that map, separated by spaces. It is empty before storagePeersVersion.
+	StoragePeers string `json:"storage_peers,omitempty"`
+}
+
+// storagePeersVersion is the cluster version that has added Disk.StoragePeers.
+const storagePeersVersion = 13
+
+// RecordMap replaces the position and the storage servers that d records by those of current.
+func (d *Disk) RecordMap(current *clustermap.Map) {
+	d.SetPosition(current.GetPosition())
+	var peers []string
+	if current.ClusterVersion >= storagePeersVersion {
+		for _, server := range current.StorageServers {
+			peers = append(peers, server.Name+"@"+server.Address)
+		}
+	}
+	d.StoragePeers = strings.Join(peers, " ")
+}
+
+// ListStorageNodes returns the servers of d.StoragePeers. Each counts as a host of its own.
+func (d *Disk) ListStorageNodes() (nodes []clustermap.Node) {
+	for peer := range strings.FieldsSeq(d.StoragePeers) {
+		name, address, _ := strings.Cut(peer, "@")
+		nodes = append(nodes, clustermap.Node{Name: name, Address: address, Host: name})
+	}
+	return nodes
 }
 
 // GetPosition returns the position that d records.

@@ -61,8 +61,6 @@ type Recovery struct {
 	Abandoned clustermap.Position
 	// StorageNames lists the storage servers whose disks remain.
 	StorageNames []string `msg:",limit=65536"`
-	// StorageServers has the Node and DiskID of each of StorageNames. It is empty before cluster version 13.
+	// StorageServers has the Node of each known storage server, and the DiskID of each of StorageNames. It is empty before cluster version 13.
 	StorageServers []clustermap.StorageServer `msg:",omitempty,limit=65536" since:"13"`
-	// AbsentNames has the servers without a disk in the configuration. It is set only with StorageServers.
-	AbsentNames []string `msg:",omitempty,limit=65536" since:"13"`
 }

@@ -17,16 +17,12 @@ const (
 func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
 	_ = zb0001Mask
 	if z.StorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
-	}
-	if z.AbsentNames == nil {
-		zb0001Len--
-		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -56,14 +52,6 @@ func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "StorageServers", za0002)
 					return
 				}
-			}
-		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
-			// string "AbsentNames"
-			o = append(o, 0xab, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74, 0x4e, 0x61, 0x6d, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.AbsentNames)))
-			for za0003 := range z.AbsentNames {
-				o = msgp.AppendString(o, z.AbsentNames[za0003])
 			}
 		}
 	}
@@ -140,29 +128,6 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "AbsentNames":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "AbsentNames")
-				return
-			}
-			if zb0004 > 65536 {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.AbsentNames) >= int(zb0004) {
-				z.AbsentNames = (z.AbsentNames)[:zb0004]
-			} else {
-				z.AbsentNames = make([]string, zb0004)
-			}
-			for za0003 := range z.AbsentNames {
-				z.AbsentNames[za0003], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "AbsentNames", za0003)
-					return
-				}
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -184,10 +149,6 @@ func (z *Recovery) Msgsize() (s int) {
 	s += 15 + msgp.ArrayHeaderSize
 	for za0002 := range z.StorageServers {
 		s += z.StorageServers[za0002].Msgsize()
-	}
-	s += 12 + msgp.ArrayHeaderSize
-	for za0003 := range z.AbsentNames {
-		s += msgp.StringPrefixSize + len(z.AbsentNames[za0003])
 	}
 	return
 }

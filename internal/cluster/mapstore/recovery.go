@@ -66,7 +66,7 @@ func CommitLoss(runtime sched.Runtime, store backend.Backend, recovery *Recovery
 	if !writer.GetBase().HasAcceptedLoss(recovery.Abandoned) {
 		draft.AcceptLoss(recovery.Abandoned)
 		if len(recovery.StorageServers) > 0 {
-			draft.AdoptStorageServers(recovery.StorageServers, recovery.AbsentNames)
+			draft.AdoptStorageServers(recovery.StorageServers, recovery.StorageNames)
 		}
 		draft.AdoptMovedReplicas(holders, recovery.StorageNames)
 		draft.AdoptVolumes(holders)

@@ -13,7 +13,7 @@ func TestAbsentServerIsNoWitnessUntilItRegisters(t *testing.T) {
 	t.Parallel()
 	earlier := buildMapWithFailures("abc", "", 0)
 	draft := clustermap.NewDraft(earlier)
-	draft.AdoptStorageServers(earlier.StorageServers[:1], []string{"b", "c"})
+	draft.AdoptStorageServers(earlier.StorageServers, []string{"a"})
 	require.Len(t, listWitnesses(&draft.Map, time.Minute), 1)
 	draft.RegisterStorageServer(clustermap.StorageServer{Node: earlier.StorageServers[1].Node, BootID: 1}, clustermap.AbsentBootID)
 	require.Len(t, listWitnesses(&draft.Map, time.Minute), 2)

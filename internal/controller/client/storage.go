@@ -137,7 +137,7 @@ func (r *StorageRegistration) updateDisk(current *clustermap.Map) error {
 	next.Registered = disk.Registered || wasListed
 	hasNewIDs := current.GetPosition().TermID != disk.TermID || current.NextVolumeID != disk.NextVolumeID || current.NextBucketID != disk.NextBucketID
 	if !wasListed && disk.MapVersion <= r.initialDisk.MapVersion || wasListed && (hasNewIDs || current.Version >= disk.MapVersion+versionRecordInterval) {
-		next.SetPosition(current.GetPosition())
+		next.RecordMap(current)
 	}
 	if now := r.runtime.Now(); next != disk && (!wasListed || !disk.Registered || now >= r.nextRecordAt) {
 		r.nextRecordAt = now + minRecordInterval

@@ -67,11 +67,40 @@ func (v storageView) isCollected(volume *clustermap.Volume) bool {
 	return volume.State != clustermap.VolumeOpen && !volume.Lost && !volume.IsUnmerged() && v.getReplicas(volume).matchesAll(isEmpty)
 }
 
+// mayHaveMoved reports whether volume precedes an accepted loss, and no replica is known to have records of it.
+// The abandoned history may then have moved it to any server, which hands it over only once it is healthy (R32).
+func (v storageView) mayHaveMoved(volume *clustermap.Volume) bool {
+	hasRecords := func(server *serverState) bool {
+		if !server.isHealthy() {
+			return false
+		}
+		replica := server.findReplica(volume.ID)
+		return replica == nil || replica.CaughtUp && !replica.MayBeCollected
+	}
+	return volume.ID < v.lossAcceptedBelow && !volume.Lost && !v.getReplicas(volume).matchesAny(hasRecords)
+}
+
+// listUnlistedHolders returns the servers to which volume may have moved, and which have neither reported their handovers nor been declared lost (R2).
+func (v storageView) listUnlistedHolders(volume *clustermap.Volume) serverList {
+	if !v.mayHaveMoved(volume) {
+		return nil
+	}
+	return serverList(v.servers).filterServers(func(server *serverState) bool {
+		return !server.isHealthy() && !server.Lost && !volume.RefersTo(server.Name)
+	})
+}
+
+// mayNeedUnlistedHolders reports whether mayHaveMoved may hold for any volume. candidates is the result of listRepairCandidates.
+func (v storageView) mayNeedUnlistedHolders(candidates []*clustermap.Volume) bool {
+	isUnreported := func(server *serverState) bool { return server.status == nil && !server.isDown() } // Its volumes are no candidates.
+	return v.lossAcceptedBelow > 0 && (slices.ContainsFunc(v.servers, isUnreported) || slices.ContainsFunc(candidates, v.mayHaveMoved))
+}
+
 // planLostVolume returns nil unless volume has no complete replica, and every unread server is declared lost (R2).
 // If no replica is left, the transition gives the volume empty replicas, which answer that its records are lost.
 func (v storageView) planLostVolume(volume *clustermap.Volume, drawRandom func() uint64) transition {
 	replicas := v.getReplicas(volume)
-	if volume.State == clustermap.VolumeOpen || replicas.hasCompleteReplica(volume.ID) {
+	if volume.State == clustermap.VolumeOpen || replicas.hasCompleteReplica(volume.ID) || len(v.listUnlistedHolders(volume)) > 0 {
 		return nil
 	}
 	for _, holder := range v.listHolders(volume) {

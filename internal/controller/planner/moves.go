@@ -219,12 +219,20 @@ func (p repairPolicy) planUnmergedVolume(volume *clustermap.Volume, handovers se
 		sender := senders[0].Name
 		return func(draft *clustermap.Draft) { draft.AddFormerServer(*volume, sender) }
 	}
-	if len(handovers) == 0 && p.view.isCollected(volume) {
+	if len(handovers) == 0 && p.view.isCollected(volume) && len(p.view.listUnlistedHolders(volume)) == 0 {
 		servers := replicas.listEntries()
 		return func(draft *clustermap.Draft) { draft.MarkVolumeLost(*volume, nil, servers) }
 	}
 	if markLost := p.view.planLostVolume(volume, drawRandom); markLost != nil {
-		return markLost
+		if volume.Lost || len(senders) == 0 {
+			return markLost
+		}
+		return func(draft *clustermap.Draft) { // No map may give up the records that a sender still offers.
+			markLost(draft)
+			if marked := draft.FindVolume(volume.ID); marked != nil && marked.Lost {
+				draft.AddFormerServer(*marked, senders[0].Name)
+			}
+		}
 	}
 	if released := p.view.listReleasableServers(volume, replicas); len(released) > 0 {
 		return func(draft *clustermap.Draft) { draft.ReleaseFormerServers(*volume, released) }

@@ -144,7 +144,7 @@ func (s *Planner) planRound(ctx context.Context, current *clustermap.Map, isPlan
 func (s *Planner) getView(current *clustermap.Map) storageView {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
-	view := storageView{now: s.runtime.Now(), byName: make(map[string]*serverState, len(current.StorageServers))}
+	view := storageView{now: s.runtime.Now(), byName: make(map[string]*serverState, len(current.StorageServers)), lossAcceptedBelow: current.LossAcceptedBelow}
 	states := make([]serverState, len(current.StorageServers))
 	for index, server := range current.StorageServers {
 		state := &states[index]

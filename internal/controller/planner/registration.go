@@ -152,7 +152,7 @@ func (s *Planner) checkDiskChange(current *clustermap.Map, claim *controllerrpc.
 // checkEmptyDisk returns controllerrpc.ErrDeferred if the present disk of the server named name may hold the last copy of records of volume.
 func (v storageView) checkEmptyDisk(volume *clustermap.Volume, name string) error {
 	if !volume.RefersTo(name) {
-		return nil
+		return v.checkAbsentDisk(volume, v.byName[name])
 	}
 	others := v.getReplicas(volume).omitServer(v.byName[name])
 	if others.matchesAny(func(other *serverState) bool { return other.hasOwnCopy(volume) }) {
@@ -175,6 +175,18 @@ func (v storageView) checkEmptyDisk(volume *clustermap.Volume, name string) erro
 			controllerrpc.ErrDeferred, prefix, strings.Join(undeclared, " and "), volume.ID, name, strings.Join(undeclared, " "))
 	}
 	return nil
+}
+
+// checkAbsentDisk returns controllerrpc.ErrDeferred if a recovery has lacked the disk of server and that of another host, and volume may have moved to both.
+func (v storageView) checkAbsentDisk(volume *clustermap.Volume, server *serverState) error {
+	isAbsentPeer := func(other *serverState) bool {
+		return other.BootID == clustermap.AbsentBootID && other.Host != server.Host
+	}
+	if server.BootID != clustermap.AbsentBootID || !v.mayHaveMoved(volume) || !slices.ContainsFunc(v.servers, isAbsentPeer) {
+		return nil
+	}
+	return fmt.Errorf("%w: data_dir is empty, and the disk that the recovery lacked may hold the only copy of volume %d; "+
+		"mount that disk, or run 'tenure drain %s --lost' if it is lost", controllerrpc.ErrDeferred, volume.ID, server.Name)
 }
 
 // hasOwnCopy reports whether the server's replica of volume is complete, or is on a disk that was assigned it (R23).

@@ -91,7 +91,7 @@ func (r *repairer) planRound(ctx context.Context, index *volumeIndex, view stora
 		policy := repairPolicy{view: view, repairDelay: r.options.RepairDelay}
 		moves := policy.listPendingMoves(slices.Values(candidates))
 		transitions = slices.Concat(r.discardAbandonedCopies(current, view, moves),
-			policy.planUnmergedVolumes(current, candidates, r.endpoint.Runtime.Random), removeDrainedServers(current, view))
+			policy.planUnmergedVolumes(current, candidates, r.endpoint.Runtime.Random), removeDrainedServers(current, view, candidates))
 		r.resumed.forgetFinished(moves)
 		r.reservedHosts = policy.findReservedHosts(r.omitFinishedCopies(moves))
 		r.startCopies(ctx, current, view, policy.omitOversizedDrains(moves))
@@ -159,8 +159,11 @@ func (r *repairer) discardAbandonedCopies(current *clustermap.Map, view storageV
 	return transitions
 }
 
-// removeDrainedServers removes the drained servers that are empty and have been stopped.
-func removeDrainedServers(current *clustermap.Map, view storageView) (transitions []transition) {
+// removeDrainedServers removes the drained servers that are empty and have been stopped, unless one of candidates may have moved to them.
+func removeDrainedServers(current *clustermap.Map, view storageView, candidates []*clustermap.Volume) (transitions []transition) {
+	if view.mayNeedUnlistedHolders(candidates) {
+		return nil
+	}
 	for _, server := range view.servers {
 		if server.isDown() && current.IsDrainFinished(&server.StorageServer) {
 			transitions = append(transitions, func(draft *clustermap.Draft) {

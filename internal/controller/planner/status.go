@@ -20,13 +20,13 @@ type storageReport struct {
 	zones     []string
 }
 
-// addReplicas counts the copies of volume.
-func (r *storageReport) addReplicas(volume *clustermap.Volume, replicas serverList) {
-	isCopy := func(server *serverState) bool { return server.countsAsCopy(volume.ID) }
+// addReplicas counts the copies of volume. With isEmptied, its records may be on servers that it does not list.
+func (r *storageReport) addReplicas(volume *clustermap.Volume, replicas serverList, isEmptied bool) {
+	isCopy := func(server *serverState) bool { return !isEmptied && server.countsAsCopy(volume.ID) }
 	for index, state := range replicas {
 		server := r.byName[state.Name]
 		server.OpenVolumeCount += countIf(volume.State == clustermap.VolumeOpen)
-		server.IncompleteVolumeCount += countIf(state.isHealthy() && !isCopy(state))
+		server.IncompleteVolumeCount += countIf(state.isHealthy() && !state.countsAsCopy(volume.ID))
 		if !replicas.matchesAny(func(other *serverState) bool { return other != state && isCopy(other) }) {
 			r.serverRiskCounts[state.Name]++
 		}
@@ -39,7 +39,7 @@ func (r *storageReport) addReplicas(volume *clustermap.Volume, replicas serverLi
 	r.summary.UnavailableCount += countIf(copyCount == 0)
 	r.summary.SharedHostCount += countIf(replicas.sharesHost())
 	r.summary.DelayedCopyCount += countIf(replicas.matchesAny(func(server *serverState) bool { return r.byName[server.Name].RepairStartsIn > 0 }))
-	r.summary.DamagedCount += countIf(replicas.haveLostRecords(volume.ID))
+	r.summary.DamagedCount += countIf(!isEmptied && replicas.haveLostRecords(volume.ID))
 	isOpenWithRecords := volume.State == clustermap.VolumeOpen && replicas[0].reportsRecords(volume.ID)
 	hasRecords := volume.State == clustermap.VolumeSealed || isOpenWithRecords
 	r.summary.MissingReplicaCount += countIf(hasRecords && volume.LacksReplica())
@@ -49,12 +49,18 @@ func (r *storageReport) addReplicas(volume *clustermap.Volume, replicas serverLi
 }
 
 // addOtherHolders counts the servers that may hold records of volume which replicas lack. senders have yet to hand theirs over.
-func (r *storageReport) addOtherHolders(volume *clustermap.Volume, replicas, senders serverList) {
+func (r *storageReport) addOtherHolders(volume *clustermap.Volume, replicas, unlisted, senders serverList) {
 	var unread serverList
 	if !replicas.hasCompleteReplica(volume.ID) {
 		unread = r.view.listUnreadHolders(volume)
 	} else if volume.Lost {
 		unread = r.view.findServers(volume.FormerServers)
+	}
+	if len(unlisted) > 0 {
+		unread = append(unread.filterServers(func(holder *serverState) bool { return r.view.isUnread(volume, holder) }), unlisted...)
+	}
+	for _, holder := range unlisted {
+		r.byName[holder.Name].VolumeCount += countIf(holder.Draining)
 	}
 	for _, holder := range unread {
 		r.byName[holder.Name].UnreadVolumeCount++
@@ -108,9 +114,9 @@ func describeStorage(index *volumeIndex, notable []*clustermap.Volume, policy re
 	}
 	handovers := view.listHandovers(current)
 	for _, volume := range notable {
-		replicas := view.getReplicas(volume)
-		report.addReplicas(volume, replicas)
-		report.addOtherHolders(volume, replicas, handovers[volume.ID])
+		replicas, unlisted := view.getReplicas(volume), view.listUnlistedHolders(volume).filterServers((*serverState).hasFailed)
+		report.addReplicas(volume, replicas, len(unlisted) > 0)
+		report.addOtherHolders(volume, replicas, unlisted, handovers[volume.ID])
 	}
 	writable := selectWritable(current, view)
 	for serverIndex, state := range view.servers {

@@ -122,4 +122,6 @@ type storageView struct {
 	byName  map[string]*serverState
 	// usable lists the servers that accept volumes.
 	usable []*serverState
+	// lossAcceptedBelow is that of the map.
+	lossAcceptedBelow clustermap.VolumeID
 }

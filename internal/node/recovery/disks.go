@@ -5,6 +5,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,8 +31,8 @@ type StorageDisk struct {
 	Name         string
 	Position     clustermap.Position
 	Observations []backendrpc.Observation
-	// Server has the Node and the DiskID. It is nil while a node of cluster version 12 may complete the recovery.
-	Server *clustermap.StorageServer `json:"-"`
+	// Nodes are the storage servers of the map at Position.
+	Nodes []clustermap.Node `json:"-"`
 }
 
 // ReadBackendDisk describes store, which belongs to the stopped server with name.
@@ -49,7 +50,10 @@ func ReadBackendDisk(store localstore.Reader, name string) (*BackendDisk, error)
 }
 
 // PlanDisks returns what every backend server must apply, and one sentence for each loss of which a disk has evidence.
-func PlanDisks(backendDisks []*BackendDisk, storageDisks []*StorageDisk, absentNames []string) (*replication.Recovery, []string, error) {
+// servers has the configured storage servers. It must be nil while a node of cluster version 12 may complete the recovery.
+func PlanDisks(
+	backendDisks []*BackendDisk, storageDisks []*StorageDisk, servers []clustermap.StorageServer, absentNames []string,
+) (*replication.Recovery, []string, error) {
 	var reports []*replication.DiskReport
 	var record mapstore.Recovery
 	var observedEpoch uint64
@@ -58,9 +62,6 @@ func PlanDisks(backendDisks []*BackendDisk, storageDisks []*StorageDisk, absentN
 	}
 	for _, disk := range storageDisks {
 		record.StorageNames = append(record.StorageNames, disk.Name)
-		if disk.Server != nil {
-			record.StorageServers, record.AbsentNames = append(record.StorageServers, *disk.Server), absentNames
-		}
 		record.Abandoned.Version = max(record.Abandoned.Version, disk.Position.Version)
 		record.Abandoned.NextVolumeID = max(record.Abandoned.NextVolumeID, disk.Position.NextVolumeID)
 		record.Abandoned.NextBucketID = max(record.Abandoned.NextBucketID, disk.Position.NextBucketID)
@@ -76,9 +77,27 @@ func PlanDisks(backendDisks []*BackendDisk, storageDisks []*StorageDisk, absentN
 	if err != nil {
 		return nil, nil, err
 	}
+	record.StorageServers = addUnconfiguredServers(servers, storageDisks, mapVersion)
 	key, value, err := mapstore.EncodeRecovery(&record, plan.Layout.Version)
 	plan.Values = []replication.RecoveryValue{{PartitionName: mapstore.GetPartition().Name, Key: key, Value: value}}
 	return &plan.Recovery, listLosses(plan, mapVersion, storageDisks), err
+}
+
+// addUnconfiguredServers returns configured, and the other servers of the newest map that disks record, if that follows keptVersion.
+// The abandoned history may have moved volumes to them, although neither the kept map nor a configuration of the same age names them.
+func addUnconfiguredServers(configured []clustermap.StorageServer, disks []*StorageDisk, keptVersion clustermap.Version) []clustermap.StorageServer {
+	if len(configured) == 0 {
+		return nil
+	}
+	newest := slices.MaxFunc(disks, func(left, right *StorageDisk) int { return cmp.Compare(left.Position.Version, right.Position.Version) })
+	servers := slices.Clone(configured)
+	for _, node := range newest.Nodes {
+		isConfigured := slices.ContainsFunc(configured, func(server clustermap.StorageServer) bool { return server.Name == node.Name })
+		if newest.Position.Version > keptVersion && !isConfigured {
+			servers = append(servers, clustermap.StorageServer{Node: node})
+		}
+	}
+	return servers
 }
 
 // findKeptMapVersion returns the version of the newest map that the recovered backend has.

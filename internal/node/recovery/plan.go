@@ -134,19 +134,29 @@ func NewPlan(settings *config.Config, reports []Report, absentNames []string) (*
 			backendDisks = append(backendDisks, report.Backend)
 		case report.Storage != nil:
 			disk := *report.Storage
-			if directories.IsUpgraded() {
-				node := settings.Nodes[slices.IndexFunc(settings.Nodes, func(node config.Node) bool { return node.Name == disk.Name })]
-				disk.Server = &clustermap.StorageServer{
-					Node: clustermap.Node{Name: node.Name, Address: node.Address, Host: node.Host, Zone: node.Zone}, DiskID: report.Description.Disk.ID,
-				}
-			}
+			disk.Nodes = report.Description.Disk.ListStorageNodes()
 			storageDisks = append(storageDisks, &disk)
 		}
 	}
 	plan := &Plan{Plan: *directories}
 	plan.IsRecovery = true
-	plan.Backend, plan.Losses, err = PlanDisks(backendDisks, storageDisks, absentNames)
+	plan.Backend, plan.Losses, err = PlanDisks(backendDisks, storageDisks, listStorageServers(settings, directories), absentNames)
 	return plan, err
+}
+
+// listStorageServers returns the storage servers of settings, with the DiskID of each that has a directory in plan. It returns nil unless plan.IsUpgraded.
+func listStorageServers(settings *config.Config, plan *restore.Plan) (servers []clustermap.StorageServer) {
+	if !plan.IsUpgraded() {
+		return nil
+	}
+	for _, node := range settings.GetNodes(config.RoleStorage) {
+		server := clustermap.StorageServer{Node: clustermap.Node{Name: node.Name, Address: node.Address, Host: node.Host, Zone: node.Zone}}
+		if index := slices.IndexFunc(plan.Directories, func(description datadir.Description) bool { return description.Node == node.Name }); index >= 0 {
+			server.DiskID = plan.Directories[index].Disk.ID
+		}
+		servers = append(servers, server)
+	}
+	return servers
 }
 
 // Apply is restore.Host.Apply for plan.
