@@ -62,7 +62,8 @@ func (v storageView) listHandovers(current *clustermap.Map) map[clustermap.Volum
 // isCollected reports whether all replicas of volume are empty after an accepted loss, which has given up its records (R2, R32).
 func (v storageView) isCollected(volume *clustermap.Volume) bool {
 	isEmpty := func(server *serverState) bool {
-		return server.isHealthy() && server.status.MapVersion >= volume.ChangedAt && server.findReplica(volume.ID) != nil && server.findReplica(volume.ID).MayBeCollected
+		return server.isHealthy() && server.status.MapVersion >= volume.ChangedAt &&
+			server.findReplica(volume.ID) != nil && server.findReplica(volume.ID).MayBeCollected
 	}
 	return volume.State != clustermap.VolumeOpen && !volume.Lost && !volume.IsUnmerged() && v.getReplicas(volume).matchesAll(isEmpty)
 }

@@ -10,7 +10,8 @@ import (
 // fileIdentity is unique among the files that are open.
 type fileIdentity struct{ device, inode uint64 }
 
-// readIdentity does not ask for the file's times, as stat does. Since Linux 6.13 the next write would then update them, for which io_uring needs a worker thread.
+// readIdentity does not ask for the file's times, as stat does.
+// Since Linux 6.13 the next write would then update them, for which io_uring needs a worker thread.
 func readIdentity(descriptor int, path string, flags int) (fileIdentity, error) {
 	var attributes unix.Statx_t
 	err := unix.Statx(descriptor, path, flags, unix.STATX_INO, &attributes)
