@@ -56,6 +56,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 ## Storage
 
 - [Packing bodies into appends](extent-batching.md)
+- [A congested gateway sends each batch once](forwarded-appends.md)
 - [Syncing extents](extent-syncing.md)
 - [Placing volumes](volume-placement.md)
 - [Repair when the surviving copy is imperfect](repair.md)

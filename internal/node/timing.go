@@ -12,7 +12,10 @@ import (
 )
 
 // timedMethods are the calls for which a client's request can wait.
-var timedMethods = []string{"storage.append", "storage.read", "metadata.execute", "metadata.execute_batch", "backend.put", "backend.get", "logwitness.append"}
+var timedMethods = []string{
+	"storage.append", "storage.append_and_forward", "storage.read",
+	"metadata.execute", "metadata.execute_batch", "backend.put", "backend.get", "logwitness.append",
+}
 
 var laneNames = [rpc.LaneCount]string{
 	rpc.LaneInteractive: "interactive", rpc.LaneData: "data", rpc.LaneBackground: "background",

@@ -9,6 +9,7 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/simulation/backendmodel"
 	"tenure/internal/simulation/simulator"
+	"tenure/internal/storage/storagerpc"
 )
 
 const (
@@ -78,6 +79,9 @@ func newInjector(c *cluster) *injector {
 		})
 	}
 	c.SetRequestObserver(func(message simulator.Message) {
+		if message.Method == storagerpc.AppendAndForward.GetID() {
+			c.CountFault("reached: append forwarded")
+		}
 		i.fireTrigger(message.Source, func(t trigger) bool {
 			return t.pattern == nil && strings.HasPrefix(message.Source.GetName(), string(t.role)) && strings.HasPrefix(message.Destination, string(t.destination))
 		})

@@ -35,6 +35,8 @@
 // the writes queued behind it, seals the replica, and counts toward diskHealth. Nothing is retried here:
 // the gateway repeats the append on another volume. Catch-up, copies and repair join the path at step 2.
 //
+// appendForwarder passes an append through the same steps, sends it to the other replicas after step 1, and replies with the result of each.
+//
 // # The path of a read
 //
 // recordReader.handleRead admits the request and starts a task. The task takes a unit of MaxConcurrentReads,

@@ -14,7 +14,7 @@ type Options struct {
 	// The headroom, which only relocation and repair may use, is MinHeadroomBytes or HeadroomVolumeCount
 	// times the highest capacity of the server's volumes, whichever is larger. It is at most an eighth of the space.
 	MinHeadroomBytes, HeadroomVolumeCount int64
-	// MaxQueuedBytes limits the memory of the appends that wait for the disk, and separately that of the reads.
+	// MaxQueuedBytes limits the memory of the appends that wait for the disk, and separately that of the reads. Forwarded appends may use an eighth more.
 	MaxQueuedBytes int64
 	// MaxConcurrentReads limits the reads that are issued to the disk at once.
 	MaxConcurrentReads int

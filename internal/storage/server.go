@@ -52,6 +52,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 		permits: permits, runtime: runtime, options: &options, files: files, table: table,
 		concurrency: sched.NewSemaphore(runtime, int64(options.MaxConcurrentReads)), pieceConcurrency: sched.NewSemaphore(runtime, int64(options.MaxConcurrentReads)),
 	}
+	forwarder := &appendForwarder{endpoint: endpoint.WithoutRelays(), options: &options, writer: writer}
 	loader := &replicaLoader{ctx: ctx, runtime: runtime, logger: logger, disk: disk, files: files, table: table, reader: reader}
 	tasks := &taskRunner{ctx: ctx, runtime: runtime, logger: logger, table: table}
 	transfers := &transferClient{
@@ -72,6 +73,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 	s := &Server{dependencies: dependencies, options: &options, ctx: ctx, runtime: runtime, table: table, health: health, prober: prober}
 
 	storagerpc.Append.HandleInline(endpoint, writer.handleAppend)
+	storagerpc.AppendAndForward.HandleInline(endpoint, forwarder.handleAppendAndForward)
 	storagerpc.Read.HandleInline(endpoint, reader.handleRead)
 	storagerpc.ReadPieces.HandleInline(endpoint, reader.handleReadPieces)
 	storagerpc.AcquirePermit.HandleInline(endpoint, permits.handleAcquire)

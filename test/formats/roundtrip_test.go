@@ -68,6 +68,7 @@ func listMessages() []codec {
 		&controllerrpc.Request{}, &controllerrpc.Reply{}, &controllerrpc.Status{}, &controllerrpc.Announcement{},
 		&storagerpc.AppendRequest{}, &storagerpc.ReadRequest{}, &storagerpc.Status{}, &storagerpc.SealRequest{}, &storagerpc.SealReply{}, &storagerpc.CopyRequest{},
 		&storagerpc.PermitRequest{}, &storagerpc.PermitRelease{}, &storagerpc.VolumeList{}, &storagerpc.LinkProbe{},
+		&storagerpc.ForwardedAppendRequest{}, &storagerpc.ForwardedAppendReply{},
 		&backendrpc.PutRequest{}, &backendrpc.DeleteRequest{}, &backendrpc.ListReply{}, &backendrpc.DigestsRequest{}, &backendrpc.DigestsReply{},
 		&backendrpc.DiffReply{}, &backendrpc.FetchRequest{}, &backendrpc.FetchReply{}, &backendrpc.RepairRequest{}, &backendrpc.Status{},
 		&backendrpc.Heartbeat{}, &backendrpc.LayoutReply{}, &backendrpc.ProbeRequest{}, &backendrpc.ProbeReply{},

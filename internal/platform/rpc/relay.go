@@ -30,6 +30,14 @@ func (e Endpoint) WithRelays(tiers ...func() []Peer) Endpoint {
 	return Endpoint{Runtime: e.Runtime, Transport: &relayingTransport{Transport: e.Transport, tiers: tiers, checker: checker}}
 }
 
+// WithoutRelays undoes WithRelays.
+func (e Endpoint) WithoutRelays() Endpoint {
+	if relaying, ok := e.Transport.(*relayingTransport); ok {
+		e.Transport = relaying.Transport
+	}
+	return e
+}
+
 // MessageChecker is a Transport that inspects typed messages, as the simulator does. It gets those that WithRelays encodes before Send.
 type MessageChecker interface {
 	CheckMessage(message msgp.Marshaler)

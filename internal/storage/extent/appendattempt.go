@@ -20,6 +20,8 @@ type appendAttempt struct {
 	target      *target
 	request     storagerpc.AppendRequest
 	callStorage [clustermap.MaxReplicaCount]call
+	// isForwardingOverdue is set by markForwardingOverdue.
+	isForwardingOverdue bool
 }
 
 // sendAppends must be called without appender.mutex. It releases one reference to the records of the upload.
@@ -29,8 +31,11 @@ func (p *appendAttempt) sendAppends() {
 		p.data = copyPayloads(p.data)
 	}
 	record.PutChecksums(p.data.Bytes, p.request.Address)
-	p.request.Data = p.data
-	p.sendCalls()
+	if p.request.Data = p.data; p.forwarder != nil {
+		p.sendToForwarder()
+	} else {
+		p.sendCalls()
+	}
 	p.data.Release()
 }
 
@@ -47,11 +52,15 @@ func copyPayloads(source *buffer.Buffer) *buffer.Buffer {
 func (p *appendAttempt) sendRequest(sent *call, onProgress func()) {
 	method := storagerpc.Append.WithLane(selectLane(p.upload.recordCount)).WithProgress(onProgress)
 	method.Send(p.appender.endpoint, sent.server.destination, p.callTimeout, &p.request, func(reply *storagerpc.AppendReply, err error) {
-		if watcher := p.appender.watcher; err == nil && reply.MapVersion > p.request.MapVersion && reply.MapVersion > watcher.GetMap().Version {
-			watcher.RequestRefresh()
-		}
-		p.handleResult(sent, err == nil && reply.HasPermitWaiters, err)
+		p.handleReply(sent, reply, err)
 	})
+}
+
+func (p *appendAttempt) handleReply(ended *call, reply *storagerpc.AppendReply, err error) {
+	if watcher := p.appender.watcher; err == nil && reply.MapVersion > p.request.MapVersion && reply.MapVersion > watcher.GetMap().Version {
+		watcher.RequestRefresh()
+	}
+	p.handleResult(ended, err == nil && reply.HasPermitWaiters, err)
 }
 
 func (p *appendAttempt) handleResult(ended *call, hasPermitWaiters bool, err error) {
@@ -73,6 +82,7 @@ func (p *appendAttempt) handleResult(ended *call, hasPermitWaiters bool, err err
 	case err == nil:
 	case isAwaited && errors.Is(err, storagerpc.ErrPermitRefused):
 		next = a.finishUpload(u, record.Address{}, flow.ErrRefused)
+	case errors.Is(err, storagerpc.ErrNotForwarded) && !isAwaited: // Another error of p says more.
 	default:
 		if u.lastErr = err; isAwaited {
 			next = a.retryIfDue(u, now)
@@ -86,7 +96,7 @@ func (p *appendAttempt) handleResult(ended *call, hasPermitWaiters bool, err err
 
 // The methods below require appender.mutex.
 
-// updateServer records what the end of a call shows of its server. After an error, p.target accepts no appends or is not healthy.
+// updateServer records what the end of a call shows of its server. After its own error, p.target accepts no appends or is not healthy.
 func (p *appendAttempt) updateServer(ended *call, err error, now time.Duration) {
 	server := ended.server
 	if ended.isOverdue {
@@ -101,10 +111,11 @@ func (p *appendAttempt) updateServer(ended *call, err error, now time.Duration) 
 	}
 	switch {
 	case err == nil:
+		server.isSuspect = false
 		if server.acknowledgedAt, server.lastLatency = now, ended.getLatency(); p.upload.isBatch() {
 			server.batchLatency, server.batchTime = server.lastLatency, now
 		}
-	case errors.Is(err, errSuperseded):
+	case errors.Is(err, errSuperseded), errors.Is(err, storagerpc.ErrNotForwarded):
 	case errors.Is(err, storagerpc.ErrSealed), errors.Is(err, storagerpc.ErrUnknownVolume):
 		p.target.refusedUntil = now + avoidanceDuration
 	case errors.Is(err, storagerpc.ErrDiskFull):
@@ -126,7 +137,12 @@ func (p *appendAttempt) recordLatencies(now time.Duration) {
 		p.appender.chunkLatency.addSample(sample)
 		return
 	}
-	p.appender.latency.addSample(sample)
+	if p.appender.latency.addSample(sample); p.forwarder != nil {
+		return // See recordForwardedLatencies.
+	}
+	if p.isForwardingCandidate() {
+		p.appender.congestion.recordDirectBatch(minLatency, now)
+	}
 	for index := range p.calls {
 		p.calls[index].server.compareWithFastest(p.calls[index].getLatency(), minLatency, now)
 	}
@@ -144,9 +160,16 @@ func (p *appendAttempt) recordDelay(now time.Duration) {
 		a.chunkLatency.raiseMean(age / 2)
 	}
 	policy := a.getRetryPolicy(u)
+	isOverdue := age >= min(policy.hedgeDelay, policy.stallDuration)
+	if p.forwarder != nil {
+		if isOverdue {
+			p.markForwardingOverdue(now)
+		}
+		return
+	}
 	for index := range p.calls {
 		pending := &p.calls[index]
-		if pending.isPending() && !pending.isOverdue && age >= min(policy.hedgeDelay, policy.stallDuration) {
+		if pending.isPending() && !pending.isOverdue && isOverdue {
 			pending.isOverdue = true
 			pending.server.addOverdueAppend(p.startedAt, now)
 		}

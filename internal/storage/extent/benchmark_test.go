@@ -19,6 +19,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/object"
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/platform/diskio"
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/eventloop/eventlooptest"
@@ -39,13 +40,14 @@ type benchmarkCluster struct {
 	data    []byte
 }
 
-func startBenchmarkCluster(b *testing.B, configure func(*extent.Options)) *benchmarkCluster {
+func startBenchmarkCluster(b testing.TB, configure func(*extent.Options)) *benchmarkCluster {
 	c := &benchmarkCluster{runtime: sched.NewSystem(), data: make([]byte, 64<<20)}
 	_, _ = rand.Read(c.data)
 	logger, watcher := slog.New(slog.DiscardHandler), clustermaptest.NewWatcher(c.runtime, &clustermap.Map{Version: 1, NextVolumeID: 1})
 	createTransport := func(loops *eventloop.Pool, nodeName string) *tcp.Transport {
 		options := tcp.GetDefaultOptions()
 		options.NodeName, options.Secret = nodeName, c.data[:32]
+		options.ClusterVersion = clusterversion.NewTracker(loops, clusterversion.Options{Supported: clusterversion.GetSupported(), Active: clusterversion.Latest})
 		transport := tcp.New(loops, options, logger)
 		b.Cleanup(transport.Close)
 		return transport

@@ -20,6 +20,9 @@ type Options struct {
 	MayUseHeadroom bool
 	// LeaseHolderName is the node name of a gateway, and otherwise empty. It lets the read leases of downloads outlast a pause of the process.
 	LeaseHolderName string
+	// AlwaysForwards forwards batches of any size without congestion, so that tests reach that path. It is off
+	// because it adds a round trip to each write, and no configuration sets it. See journal/forwarded-appends.md.
+	AlwaysForwards bool
 }
 
 // GetDefaultOptions returns the options for production.
@@ -35,6 +38,7 @@ type Statistics struct {
 	AppendCount      uint64 // Batches and chunks, each sent to every replica of a volume.
 	AppendBytes      uint64 // Includes checksums and padding.
 	AppendRetryCount uint64
+	ForwardedCount   uint64 // The part of AppendCount that was sent to one replica, for all.
 	ReadCount        uint64 // Calls to storage servers.
 	ReadRetryCount   uint64
 	CacheHitCount    uint64

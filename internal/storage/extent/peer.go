@@ -74,6 +74,8 @@ type peer struct {
 	delayBalance, delayCountedUntil time.Duration
 	// batchCount is the number of batches that the server has not answered.
 	batchCount int
+	// isSuspect is set from when a forwarded append to the server is overdue, of which another may be the cause, until it acknowledges any append.
+	isSuspect bool
 	// fullUntil excludes the server's volumes after it has refused an append for lack of space. Each leaves garbage on its partner, which could fill that too.
 	fullUntil time.Duration
 }
@@ -143,11 +145,15 @@ func (p *peer) markFailing(now time.Duration) { p.failingUntil.Store(int64(now +
 // compareWithFastest marks a server that is consistently slow, although never slow enough
 // for a hedge. The servers got the same request, so load on the gateway cancels out.
 func (p *peer) compareWithFastest(latency, minLatency, now time.Duration) {
-	if latency < overdueFactor*minLatency || latency < minLatency+minLag {
+	if !isLagging(latency, minLatency) {
 		p.lagCount = 0
 	} else if p.lagCount++; p.lagCount >= maxLagCount {
 		p.markSlow(now)
 	}
+}
+
+func isLagging(latency, minLatency time.Duration) bool {
+	return latency >= overdueFactor*minLatency && latency >= minLatency+minLag
 }
 
 // peerTable holds the peers of one Client, for appends and reads alike.

@@ -21,6 +21,8 @@ type target struct {
 	closed bool
 	// refusedUntil follows a replica's refusal. That is not final, since a replica with an older map refuses an open volume.
 	refusedUntil time.Duration
+	// No append is forwarded before directUntil.
+	directUntil time.Duration
 	// bestRank is rankHealthy, rankSharedZone or rankFallback.
 	bestRank  rank
 	zoneCount int

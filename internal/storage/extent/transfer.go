@@ -49,6 +49,8 @@ type attempt struct {
 	transfer *transfer
 	handler  attemptHandler
 	calls    []call
+	// forwarder is nil, or the one of calls whose request and reply stand for all of them.
+	forwarder *call
 	// data is the attachment of the request, or nil. Each call retains it while it waits for a permit.
 	data *buffer.Buffer
 	// callTimeout is the time without progress after which the transport ends a call.
@@ -66,6 +68,8 @@ type call struct {
 	permitID uint64
 	// isOverdue is set while the call counts in server.overdueCount.
 	isOverdue bool
+	// replyDelay is how long a forwarder has held the result for that of a slower replica.
+	replyDelay time.Duration
 }
 
 func (t *transfer) needsPermit(server *peer, now time.Duration) bool {
@@ -92,6 +96,8 @@ func (t *transfer) decideRetry(policy retryPolicy, getLastSuccess func(*peer) (a
 		observed := callObservation{callState: made.callState, needsPermit: t.needsPermit(made.server, now)}
 		if made.isPending() {
 			observed.isReachable = made.server.health.IsReachable()
+		}
+		if made.isPending() && t.latest.forwarder == nil { // Direct calls show nothing of the links between the servers.
 			observed.acknowledgedAt, observed.lastLatency = getLastSuccess(made.server)
 		}
 		observations = append(observations, observed)
@@ -173,8 +179,10 @@ func (a *attempt) canSucceed() bool {
 	return !a.hasFailed && !slices.ContainsFunc(a.calls, func(made call) bool { return made.isPending() && !made.server.health.IsReachable() })
 }
 
-// getLatency returns the time from the start of the attempt to the end of c.
-func (c *call) getLatency() time.Duration { return c.progressAt - c.attempt.startedAt }
+// getLatency returns the time from the start of the attempt to the end of c, without its replyDelay.
+func (c *call) getLatency() time.Duration {
+	return max(0, c.progressAt-c.attempt.startedAt-c.replyDelay)
+}
 
 // sendRequest sends c. A step of a gate does not time out while it advances on a slow link.
 func (c *call) sendRequest() {

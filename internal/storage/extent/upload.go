@@ -65,6 +65,7 @@ type appender struct {
 	mutex            sync.Mutex
 	placer           placer
 	linkProber       linkProber
+	congestion       congestionDetector
 	uploads          []*upload
 	lastStartTime    time.Duration
 	isMonitorRunning bool
@@ -141,6 +142,7 @@ func (a *appender) startAppend(u *upload, selected *target, address record.Addre
 	} else {
 		a.linkProber.pendingBytes += u.recordCount * record.Size * int64(len(selected.servers))
 	}
+	started.selectForwarder(now)
 	a.statistics.AppendCount++
 	a.statistics.AppendBytes += uint64(u.recordCount * record.Size)
 	u.records.Retain()
