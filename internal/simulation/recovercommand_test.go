@@ -47,7 +47,7 @@ func (c *cluster) runRecoverCommand(t *testing.T, unconfigured ...*node) []strin
 			servers = append(servers, *c.maps.latest.FindStorageServer(n.name))
 		}
 	}
-	plan, losses, err := recovery.PlanDisks(backendDisks, storageDisks, servers, nil)
+	plan, losses, err := recovery.PlanDisks(backendDisks, storageDisks, &mapstore.Recovery{StorageServers: servers}, nil)
 	require.NoError(t, err)
 	for _, value := range plan.Values { // The ledger must know each value that a get may return.
 		require.NoError(t, c.monitor.Wrap(operator, backendtest.NewMemory()).Put(mapstore.GetPartition(), value.Key, value.Value))

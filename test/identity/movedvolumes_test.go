@@ -10,6 +10,7 @@ import (
 
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/tools/s3client"
@@ -103,4 +104,14 @@ func TestRecoveryWaitsWhileTheConfigurationLacksAPlannedServer(t *testing.T) {
 		detail := status.FindNode("metadata-1").Detail
 		return strings.Contains(detail, "the configuration lacks storage-3"), detail
 	})
+}
+
+// The directories may be snapshots, beside which an absent disk has used the maps and volume IDs of the first recovery.
+func TestRepeatedRecoverySkipsTheIDsOfOneThatHasNotStarted(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1})
+	f.recoverStopped()
+	f.recoverAndStart()
+	recovered := f.GetAdminClient().Watcher.WaitForVersion(1, clustertest.ReadyTimeout)
+	require.Greater(t, recovered.LossAcceptedBelow, clustermap.Position{}.AddLossMargin().AddLossMargin().NextVolumeID)
 }

@@ -88,12 +88,23 @@ func (m *Map) SetTerm(id TermID, baseVersion Version) {
 // HasAcceptedLoss reports whether m derives from an AcceptLoss of abandoned, whose Version is at least that of every earlier map.
 func (m *Map) HasAcceptedLoss(abandoned Position) bool { return m.LossAcceptedAt > abandoned.Version }
 
+// MergeMaxima returns the higher version and IDs of p and other, without a TermID.
+func (p Position) MergeMaxima(other Position) Position {
+	return Position{
+		Version: max(p.Version, other.Version), NextVolumeID: max(p.NextVolumeID, other.NextVolumeID), NextBucketID: max(p.NextBucketID, other.NextBucketID),
+	}
+}
+
+// AddLossMargin returns the lowest version and IDs of a map that has accepted the loss of p.
+func (p Position) AddLossMargin() Position {
+	return Position{Version: p.Version + lossMargin, NextVolumeID: p.NextVolumeID + lossMargin, NextBucketID: p.NextBucketID + lossMargin}
+}
+
 // AcceptLoss gives up the history that has reached abandoned, and reuses none of its versions and IDs (R32).
 // Every volume counts as changed, so a server to which such a history has moved a replica hands it back. Every shard opens again, from what remains.
 func (d *Draft) AcceptLoss(abandoned Position) {
-	d.Version = max(d.Version, abandoned.Version)
-	d.NextVolumeID, d.NextBucketID = max(d.NextVolumeID, abandoned.NextVolumeID), max(d.NextBucketID, abandoned.NextBucketID)
-	d.Version, d.NextVolumeID, d.NextBucketID = d.Version+lossMargin, d.NextVolumeID+lossMargin, d.NextBucketID+lossMargin
+	first := d.GetPosition().MergeMaxima(abandoned).AddLossMargin()
+	d.Version, d.NextVolumeID, d.NextBucketID = first.Version, first.NextVolumeID, first.NextBucketID
 	d.LossAcceptedAt, d.LossAcceptedBelow, d.Controller = d.Version, d.NextVolumeID, 0
 	d.RefusedTerms = nil
 	for volume := range d.base.Volumes.IterateVolumes() {

@@ -3,6 +3,8 @@ package datadir
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -68,6 +70,18 @@ func WriteJSON(path string, value any) error {
 		return err
 	}
 	return WriteFile(path, encoded)
+}
+
+// readOptionalJSON leaves value unchanged if path does not exist.
+func readOptionalJSON(path string, value any) error {
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(encoded, value)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
 }
 
 func encodeJSON(value any) ([]byte, error) {

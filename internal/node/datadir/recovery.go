@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/envelope"
 )
 
@@ -17,6 +18,8 @@ const (
 	recoveryFormatVersion = 1
 	// recoveredIDsFileName holds a cluster ID, a space, and its Description.RecoveredIDs.
 	recoveredIDsFileName = recoveryFileName + "-ids"
+	// firstPositionFileName holds the JSON of Ancestry.FirstPosition.
+	firstPositionFileName = recoveryFileName + "-position"
 	// recoveryVersion is the cluster version that has added Description.RecoveredIDs, Description.StampedClusterID and mapstore.Recovery.StorageServers.
 	recoveryVersion = 13
 )
@@ -24,9 +27,32 @@ const (
 // IsUpgraded reports whether the format of d excludes the releases that do not know the fields of recoveryVersion (R45).
 func (d Description) IsUpgraded() bool { return d.FormatVersion >= GetFormat(recoveryVersion) }
 
-// SaveRecoveredIDs stores the Description.RecoveredIDs that the directory has while it belongs to clusterID.
-func (s *Stopped) SaveRecoveredIDs(clusterID string, recoveredIDs []string) error {
+// Ancestry is what the recoveries of a directory have stored in it, even if no node has started since.
+type Ancestry struct {
+	// ClusterIDs has, separated by spaces, the IDs whose storage disks may join a later recovery.
+	ClusterIDs string `json:"cluster_ids,omitempty"`
+	// FirstPosition is where the maps of the last recovery begin. A later one must skip those, although no remaining disk may have recorded any.
+	FirstPosition clustermap.Position `json:"first_position,omitzero"`
+}
+
+// SaveAncestry stores the Description.RecoveredIDs that the directory has while it belongs to clusterID, and the Ancestry.FirstPosition.
+func (s *Stopped) SaveAncestry(clusterID string, recoveredIDs []string, firstPosition clustermap.Position) error {
+	if err := s.writeJSON(firstPositionFileName, firstPosition); err != nil {
+		return err
+	}
 	return s.WriteFile(recoveredIDsFileName, []byte(clusterID+" "+strings.Join(recoveredIDs, " ")+"\n"))
+}
+
+// ReadAncestry returns no ClusterIDs unless a recovery has assigned the directory's present cluster ID.
+func (s *Stopped) ReadAncestry() (ancestry Ancestry, err error) {
+	if err := readOptionalJSON(filepath.Join(s.Path, firstPositionFileName), &ancestry.FirstPosition); err != nil {
+		return Ancestry{}, err
+	}
+	recoveredIDs, err := readRecoveredIDs(s.Path, s.Identity.ClusterID)
+	if recoveredIDs != "" {
+		ancestry.ClusterIDs = s.Identity.ClusterID + " " + recoveredIDs
+	}
+	return ancestry, err
 }
 
 // readRecoveredIDs returns "" if no recovery has given clusterID to the directory at path.

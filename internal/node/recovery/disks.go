@@ -50,21 +50,18 @@ func ReadBackendDisk(store localstore.Reader, name string) (*BackendDisk, error)
 }
 
 // PlanDisks returns what every backend server must apply, and one sentence for each loss of which a disk has evidence.
-// servers has the configured storage servers. It must be nil while a node of cluster version 12 may complete the recovery.
+// It adds what the disks record to record, whose StorageServers must be nil while a node of cluster version 12 may complete the recovery.
 func PlanDisks(
-	backendDisks []*BackendDisk, storageDisks []*StorageDisk, servers []clustermap.StorageServer, absentNames []string,
+	backendDisks []*BackendDisk, storageDisks []*StorageDisk, record *mapstore.Recovery, absentNames []string,
 ) (*replication.Recovery, []string, error) {
 	var reports []*replication.DiskReport
-	var record mapstore.Recovery
 	var observedEpoch uint64
 	for _, disk := range backendDisks {
 		reports, record.Abandoned.Version = append(reports, &disk.DiskReport), max(record.Abandoned.Version, disk.MapVersion)
 	}
 	for _, disk := range storageDisks {
 		record.StorageNames = append(record.StorageNames, disk.Name)
-		record.Abandoned.Version = max(record.Abandoned.Version, disk.Position.Version)
-		record.Abandoned.NextVolumeID = max(record.Abandoned.NextVolumeID, disk.Position.NextVolumeID)
-		record.Abandoned.NextBucketID = max(record.Abandoned.NextBucketID, disk.Position.NextBucketID)
+		record.Abandoned = record.Abandoned.MergeMaxima(disk.Position)
 		for _, observation := range disk.Observations {
 			observedEpoch = max(observedEpoch, observation.Epoch)
 		}
@@ -77,8 +74,8 @@ func PlanDisks(
 	if err != nil {
 		return nil, nil, err
 	}
-	record.StorageServers = addUnconfiguredServers(servers, storageDisks, mapVersion)
-	key, value, err := mapstore.EncodeRecovery(&record, plan.Layout.Version)
+	record.StorageServers = addUnconfiguredServers(record.StorageServers, storageDisks, mapVersion)
+	key, value, err := mapstore.EncodeRecovery(record, plan.Layout.Version)
 	plan.Values = []replication.RecoveryValue{{PartitionName: mapstore.GetPartition().Name, Key: key, Value: value}}
 	return &plan.Recovery, listLosses(plan, mapVersion, storageDisks), err
 }

@@ -14,6 +14,7 @@ import (
 	"tenure/internal/backend/localstore"
 	"tenure/internal/backend/replication"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/mapstore"
 	"tenure/internal/cluster/witness"
 	"tenure/internal/node/config"
 	"tenure/internal/node/datadir"
@@ -28,6 +29,7 @@ type Report struct {
 	Description datadir.Description `json:"description"`
 	Backend     *BackendDisk        `json:"backend,omitempty"`
 	Storage     *StorageDisk        `json:"storage,omitempty"`
+	Ancestry    datadir.Ancestry    `json:"ancestry,omitzero"`
 }
 
 // GetMapVersion returns the highest version of a map that the disk holds or has recorded, or 0.
@@ -62,14 +64,18 @@ func InspectHost(host *restore.Host, absentNames []string) (reports []Report, er
 }
 
 func inspectDirectory(directory *restore.Directory) (Report, error) {
-	report, name := Report{Description: directory.Description}, directory.Node.Name
+	ancestry, err := directory.ReadAncestry()
+	if err != nil {
+		return Report{}, err
+	}
+	report, name := Report{Description: directory.Description, Ancestry: ancestry}, directory.Node.Name
 	if directory.Node.Role == config.RoleStorage {
 		observations, _ := witness.LoadObservations(directory.GetWitnessStore()) // The server disregards an unreadable record too.
 		report.Storage = &StorageDisk{Name: name, Position: directory.Description.Disk.GetPosition(), Observations: observations}
 		return report, nil
 	}
 	report.Backend = &BackendDisk{DiskReport: replication.DiskReport{Name: name}}
-	err := diskstore.ReadStopped(directory.ContentPath, func(store localstore.Reader) (err error) {
+	err = diskstore.ReadStopped(directory.ContentPath, func(store localstore.Reader) (err error) {
 		report.Backend, err = ReadBackendDisk(store, name)
 		return err
 	})
@@ -128,8 +134,10 @@ func NewPlan(settings *config.Config, reports []Report, absentNames []string) (*
 	var backendDisks []*BackendDisk
 	var storageDisks []*StorageDisk
 	for _, report := range reports {
-		switch {
-		case slices.Contains(absentNames, report.Description.Node):
+		if slices.Contains(absentNames, report.Description.Node) {
+			continue
+		}
+		switch directories.AddAncestry(report.Ancestry); {
 		case report.Backend != nil:
 			backendDisks = append(backendDisks, report.Backend)
 		case report.Storage != nil:
@@ -140,7 +148,11 @@ func NewPlan(settings *config.Config, reports []Report, absentNames []string) (*
 	}
 	plan := &Plan{Plan: *directories}
 	plan.IsRecovery = true
-	plan.Backend, plan.Losses, err = PlanDisks(backendDisks, storageDisks, listStorageServers(settings, directories), absentNames)
+	record := &mapstore.Recovery{Abandoned: plan.Ancestry.FirstPosition, StorageServers: listStorageServers(settings, directories)}
+	plan.Backend, plan.Losses, err = PlanDisks(backendDisks, storageDisks, record, absentNames)
+	if plan.Ancestry.FirstPosition = record.Abandoned.AddLossMargin(); !plan.IsUpgraded() {
+		plan.Ancestry = datadir.Ancestry{}
+	}
 	return plan, err
 }
 

@@ -35,6 +35,14 @@ type Plan struct {
 	AbsentNames []string `json:"absent,omitempty"`
 	// IsRecovery means that the directories need not be of one backup, so an absent one is included too, unless it has backend data.
 	IsRecovery bool `json:"is_recovery,omitempty"`
+	// Ancestry has the ClusterIDs of all Directories, and the FirstPosition of this recovery. It is zero unless IsUpgraded.
+	Ancestry datadir.Ancestry `json:"ancestry,omitzero"`
+}
+
+// AddAncestry makes a recovery succeed those in added, which is of one of its directories.
+func (p *Plan) AddAncestry(added datadir.Ancestry) {
+	ids := slices.Compact(slices.Sorted(strings.FieldsSeq(p.Ancestry.ClusterIDs + " " + added.ClusterIDs)))
+	p.Ancestry = datadir.Ancestry{ClusterIDs: strings.Join(ids, " "), FirstPosition: p.Ancestry.FirstPosition.MergeMaxima(added.FirstPosition)}
 }
 
 // NewPlan returns a plan with a new cluster ID. Each storage and backend server of settings needs a description of a used disk, or
@@ -102,7 +110,8 @@ func (p *Plan) findDescription(found datadir.Description) (datadir.Description, 
 
 // listRecoveredIDs returns the cluster ID of p.Directories, and those from which it derives by recoveries.
 // Each recovery skips the volume IDs of its predecessors, so their storage disks may join, unlike those of a restored copy.
-func (p *Plan) listRecoveredIDs() (ids []string) {
+func (p *Plan) listRecoveredIDs() []string {
+	ids := strings.Fields(p.Ancestry.ClusterIDs)
 	for _, description := range p.Directories {
 		ids = append(append(ids, description.ClusterID), strings.Fields(description.RecoveredIDs)...)
 	}
@@ -188,7 +197,7 @@ func (h *Host) Apply(plan *Plan, prepare func(*Directory) error) (err error) {
 		directory.Description, _ = plan.findDescription(directory.Description)
 		err := directory.Stamp(plan.ClusterID, func() error {
 			if plan.IsRecovery && plan.IsUpgraded() && directory.Node.Role.IsStateful() {
-				if err := directory.SaveRecoveredIDs(plan.ClusterID, plan.listRecoveredIDs()); err != nil {
+				if err := directory.SaveAncestry(plan.ClusterID, plan.listRecoveredIDs(), plan.Ancestry.FirstPosition); err != nil {
 					return err
 				}
 			}

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/node/datadir"
 	"tenure/internal/platform/clusterversion"
-	"tenure/internal/platform/knownissue"
 )
 
 // createUpgradedSite returns a site whose directories have the latest format.
@@ -33,6 +33,13 @@ func (s site) applyRecovery(absentNames ...string) *Plan {
 	plan, err := NewPlan(host.Settings, host.Describe(), absentNames)
 	require.NoError(s.t, err)
 	plan.IsRecovery = true
+	for _, directory := range host.Directories {
+		if !slices.Contains(absentNames, directory.Node.Name) {
+			ancestry, err := directory.ReadAncestry()
+			require.NoError(s.t, err)
+			plan.AddAncestry(ancestry)
+		}
+	}
 	require.NoError(s.t, host.Apply(plan, nil))
 	return plan
 }
@@ -95,7 +102,7 @@ func TestOnlyStorageDiskThatHasStartedIsAdmittedAfterASecondRecovery(t *testing.
 	s.applyRecovery()
 	require.NoError(t, s.runNode(lateName))
 	s.applyRecovery(lateName)
-	knownissue.Check(t, 1545, s.runNode(lateName))
+	require.NoError(t, s.runNode(lateName))
 }
 
 // The commands of cluster version 12 refuse a document with an unknown field.
