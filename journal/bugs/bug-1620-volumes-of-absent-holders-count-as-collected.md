@@ -19,7 +19,7 @@ The map must know those servers. The recovery therefore lists the absent ones th
 | A flag for each absent server in the map | The kept map may precede the cluster version that has the field |
 | Never mark an emptied volume without an operator | Every recovery with all disks would need `tenure drain --lost` for healthy servers |
 
-**Cost.** Beside an absent or stopped server, objects of collected volumes get 503 instead of 500 until it returns or is declared lost. So do not-yet-collected empty volumes count as unavailable. `identity.json` grows by about 30 bytes for each storage server.
+**Cost.** Beside an absent or stopped server, objects of collected volumes get 503 instead of 500 until it returns or is declared lost. Beside two absent hosts, volumes that were never written count as unavailable until they are collected. `identity.json` grows by about 30 bytes for each storage server.
 Servers that joined after the snapshots are listed only from cluster version 13.
 
 **Test.** `TestEmptiedVolumeIsNotLostWhileUndeclaredServersAreAbsent` and the others in its file, and `TestRecoveryListsTheUnconfiguredServersThatTheNewestDiskRecords`.

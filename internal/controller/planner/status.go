@@ -115,7 +115,8 @@ func describeStorage(index *volumeIndex, notable []*clustermap.Volume, policy re
 	handovers := view.listHandovers(current)
 	for _, volume := range notable {
 		replicas, unlisted := view.getReplicas(volume), view.listUnlistedHolders(volume).filterServers((*serverState).hasFailed)
-		report.addReplicas(volume, replicas, len(unlisted) > 0)
+		// Most empty volumes were never written. One that has moved has holders on two hosts, or a read has missed its records.
+		report.addReplicas(volume, replicas, spansTwoHosts(unlisted) || len(unlisted) > 0 && replicas.haveLostRecords(volume.ID))
 		report.addOtherHolders(volume, replicas, unlisted, handovers[volume.ID])
 	}
 	writable := selectWritable(current, view)
