@@ -47,7 +47,7 @@ func WaitForConfig(source config.Source, addresses []string, signals <-chan os.S
 // enterRoster serves the nodes that join, and announces this one if it has no table (R47). The process calls leave when it ends.
 func (p *process) enterRoster() (leave func(), err error) {
 	if p.self.Role == config.RoleBackend {
-		roster.Serve(p.Endpoint)
+		roster.Serve(p.Endpoint, p.directory)
 	}
 	if p.settings.HasNode(p.self.Name) {
 		join.ServeConfig(p.Endpoint, p.readCurrentConfig)

@@ -1,4 +1,4 @@
-# Bug 1434: `backup mark` succeeds while a joined node runs (open)
+# Bug 1434: `backup mark` succeeds while a joined node runs
 
 **Found by** an independent model, on processes of c647f681.
 
@@ -6,6 +6,11 @@ Every node with a table was stopped, and a metadata server with `--join` was run
 
 **Cause.** `restore.CheckStopped` dials only the addresses in the configuration. `recover` and `restore` use it too.
 
-**Why it is open.** No stopped disk lists the joined gateways: the roster is only in the memory of running servers. A check needs a stored roster, or an announcement to the command.
+**Fix.** Each keeper of the roster saves it in its data directory when a node arrives or leaves. `backup mark` and `recover` dial those addresses too.
+Listening for announcements at the backend servers' addresses lost: marks that run on several hosts at once would take each other for running nodes.
 
-**Test.** `TestMarkIsRefusedWhileAJoinedNodeRuns` is expected to fail.
+`tenure restore` cannot check them, since the backup has replaced the directories that knew. It need not: the new cluster ID locks them out, and the manual says to give it to them.
+
+**Cost.** One small file, and a write for each change. Only the hosts of the five keepers check, and they miss a node that was cut off for the last 10 s before they stopped.
+
+**Test.** `TestMarkIsRefusedWhileAJoinedNodeRuns`.

@@ -13,7 +13,7 @@ import (
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
 	"tenure/internal/node/config"
-	"tenure/internal/platform/knownissue"
+	"tenure/internal/node/datadir"
 )
 
 func TestCommandsOnStoppedDirectoriesReadTheSecretsDirectory(t *testing.T) {
@@ -45,14 +45,17 @@ func TestMarkIsRefusedWhileAJoinedNodeRuns(t *testing.T) {
 	f := startFixture(t, localcluster.Options{MetadataServers: 1})
 	joined := f.NewJoinedProcess(config.RoleGateway, "survivor", clustertest.ReserveSubnet(t)+".1")
 	clustertest.StartProcesses(t, joined)
+	rosterPath := filepath.Join(f.Config.GetNodes(config.RoleBackend)[0].DataDirectory, datadir.JoinedNodesFileName)
+	f.WaitForState("a backend server has saved the roster", func() (bool, any) {
+		_, err := os.Stat(rosterPath)
+		return err == nil, err
+	})
 	f.KillAll()
-	_, err := f.RunCommand("backup", "mark", "first")
-	require.True(t, joined.IsRunning())
-	var violation error
-	if err == nil {
-		violation = errors.New("'tenure backup mark' succeeded while a joined gateway was running")
-	} else {
+	for _, arguments := range [][]string{{"backup", "mark", "first"}, {"recover", "--yes"}, {"recover", "inspect", t.TempDir()}} {
+		_, err := f.RunCommand(arguments...)
 		require.ErrorContains(t, err, joined.Name)
 	}
-	knownissue.Check(t, 1434, violation)
+	joined.Kill()
+	f.requireCommand("backup", "mark", "first")
+	require.NoFileExists(t, rosterPath)
 }

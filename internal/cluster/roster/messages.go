@@ -2,6 +2,7 @@
 //
 // Each announces itself to a few backend servers, the keepers, which hold the announcements in memory. So the roster needs
 // no map, controller or disk. It serves exactly when those are missing or rolled back, and no commit depends on it.
+// A keeper also writes it to its data directory, which only the commands for a stopped cluster read.
 package roster
 
 import (

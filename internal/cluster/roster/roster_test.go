@@ -21,7 +21,7 @@ func (c *manualClock) Now() time.Duration { return c.now }
 
 func newKeeper() (*keeper, *manualClock) {
 	clock := new(manualClock)
-	return &keeper{runtime: clock, entries: map[string]receivedEntry{}}, clock
+	return &keeper{runtime: clock, entries: map[string]receivedEntry{}, changed: new(sched.System).NewSignal()}, clock
 }
 
 func newEntry(address string, bootID uint64, hasLeft bool) Entry {

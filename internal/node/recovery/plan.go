@@ -48,8 +48,11 @@ type Plan struct {
 	Losses []string `json:"losses"`
 }
 
-// InspectHost returns a Report of each storage and backend directory of host. It changes no file.
+// InspectHost returns a Report of each storage and backend directory of host. It changes no file, and fails while a joined node runs.
 func InspectHost(host *restore.Host, absentNames []string) (reports []Report, err error) {
+	if err := host.CheckJoinedNodesStopped(); err != nil {
+		return nil, err
+	}
 	for _, directory := range host.Directories {
 		if !directory.Node.Role.IsStateful() || slices.Contains(absentNames, directory.Node.Name) {
 			continue

@@ -32,11 +32,11 @@ func (h *Host) MarkBackup(backupID string) (marked []*Directory, err error) {
 		}
 		marked, err = append(marked, directory), errors.Join(err, directory.CheckBackupID(backupID))
 	}
-	if err = errors.Join(err, CheckStopped(h.Settings)); err != nil {
+	if err = errors.Join(err, CheckStopped(h.Settings), h.CheckJoinedNodesStopped()); err != nil {
 		return nil, err
 	}
 	for _, directory := range marked {
-		if err := directory.SetBackupID(backupID); err != nil {
+		if err := errors.Join(directory.RemoveJoinedNodes(), directory.SetBackupID(backupID)); err != nil {
 			return nil, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -104,11 +105,33 @@ func (h *Host) Describe() (descriptions []datadir.Description) {
 }
 
 // CheckStopped returns ErrRunning if a node's address accepts a connection. It needs no handshake, so it also finds a process of another release.
-func CheckStopped(settings *config.Config) error {
-	names := make([]string, len(settings.Nodes))
+func CheckStopped(settings *config.Config) error { return checkNodesStopped(settings.Nodes) }
+
+// CheckJoinedNodesStopped is CheckStopped for the joined nodes that the backend servers of h have heard until they stopped (R47).
+func (h *Host) CheckJoinedNodesStopped() error {
+	names := map[string]string{}
+	for _, directory := range h.Directories {
+		found, err := directory.ReadJoinedNodes()
+		if err != nil {
+			return fmt.Errorf("%w; stop every node with --join, and delete that file", err)
+		}
+		maps.Copy(names, found)
+	}
+	var nodes []config.Node
+	for _, address := range slices.Sorted(maps.Keys(names)) {
+		nodes = append(nodes, config.Node{Name: names[address], Address: address})
+	}
+	if err := checkNodesStopped(nodes); err != nil {
+		return fmt.Errorf("%w. If those addresses now belong to another cluster, delete %s in the backend directories", err, datadir.JoinedNodesFileName)
+	}
+	return nil
+}
+
+func checkNodesStopped(nodes []config.Node) error {
+	names := make([]string, len(nodes))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentDials)
-	for index, node := range settings.Nodes {
+	for index, node := range nodes {
 		group.Go(func() error {
 			if connection, err := net.DialTimeout("tcp", node.Address, dialTimeout); err == nil {
 				names[index] = node.Name + " at " + node.Address
