@@ -14,7 +14,7 @@ func init() {
 			setTest("internal/cluster/mapstore", readerTest),
 		newMutant(32, "a storage disk joins another history", "controller/planner/registration.go", "if !current.AdmitsDisk(claim.DiskPosition) {", "if false {").
 			setTest("internal/controller", diskTest),
-		newMutant(32, "an accepted loss reuses volume IDs", "cluster/clustermap/history.go", "max(d.NextVolumeID, abandoned.NextVolumeID)", "d.NextVolumeID").
+		newMutant(32, "an accepted loss reuses volume IDs", "cluster/clustermap/history.go", "max(p.NextVolumeID, other.NextVolumeID)", "p.NextVolumeID").
 			setTest("internal/controller", diskTest),
 		newMutant(32, "an owner executes a request from another history", "metadata/dispatch.go", "request.Owner != 0 && ", "false && ").
 			setTest("internal/controller", requestTest),
