@@ -7,9 +7,11 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tinylib/msgp/msgp"
 
 	"tenure/internal/backend"
 	"tenure/internal/cli/localcluster/clustertest"
@@ -20,6 +22,7 @@ import (
 	"tenure/internal/metadata/index"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
+	"tenure/internal/platform/envelope"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -80,7 +83,8 @@ func fillShard(client *admin.Client, current *clustermap.Map, shard clustermap.S
 	options := index.GetDefaultOptions()
 	options.BlockBytes, options.ChunkBytes, options.DirectoryKeyPrefix = options.BlockBytes/entryScale, options.ChunkBytes/entryScale, prefix[:1]
 	options.ReadWriteTime = func(_, _ []byte) clustermap.ClusterTime { return current.ClusterTime }
-	filled, err := index.NewStore(client.Endpoint.Runtime, client.Backend, options, slog.New(slog.DiscardHandler)).Open(shard, current.Version, manifest)
+	store := index.NewStore(client.Endpoint.Runtime, manifestScaler{client.Backend}, options, slog.New(slog.DiscardHandler))
+	filled, err := store.Open(shard, current.Version, manifest)
 	if err != nil {
 		return "", err
 	}
@@ -90,6 +94,35 @@ func fillShard(client *admin.Client, current *clustermap.Map, shard clustermap.S
 		}
 	}
 	return filled.WriteManifest()
+}
+
+// manifestScaler multiplies the size of each run in a manifest by entryScale. An owner selects merges by those
+// sizes, so it would otherwise merge each flush of real entries with entryScale times as many entries as a full owner does.
+type manifestScaler struct{ backend.Backend }
+
+// Put implements backend.Backend.
+func (s manifestScaler) Put(partition backend.Partition, key string, value []byte) error {
+	const runsFieldIndex, byteCountFieldIndex = 0, 4 // See manifestRecord and runRecord in package index.
+	if !strings.HasPrefix(key, "manifest-") {
+		return s.Backend.Put(partition, key, value)
+	}
+	version := value[0]
+	payload, err := envelope.Unwrap(version, value)
+	if err != nil {
+		return err
+	}
+	manifest, _, err := msgp.ReadIntfBytes(payload)
+	if err != nil {
+		return err
+	}
+	for _, run := range manifest.([]any)[runsFieldIndex].([]any) {
+		fields := run.([]any)
+		fields[byteCountFieldIndex] = fields[byteCountFieldIndex].(int64) * entryScale
+	}
+	if payload, err = msgp.AppendIntf(nil, manifest); err != nil {
+		return err
+	}
+	return s.Backend.Put(partition, key, envelope.Wrap(version, payload))
 }
 
 func importRun(importer *index.Importer, prefix []byte, entryCount uint64) error {
