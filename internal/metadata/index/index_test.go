@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/FastFilter/xorfilter"
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
@@ -167,7 +166,7 @@ func TestEqualHashes(t *testing.T) {
 	_, kind := table.findEntry([]byte("d"), 7)
 	require.Equal(t, kindAbsent, kind)
 
-	filter, err := buildFilter(&xorfilter.BinaryFuseBuilder{}, slices.Repeat([]uint64{7, 8}, 500))
+	filter, err := new(filterBuilder).buildFilter(slices.Repeat([]uint64{7, 8}, 500))
 	require.NoError(t, err)
 	require.True(t, filter.Contains(7) && filter.Contains(8))
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/FastFilter/xorfilter"
-
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/envelope"
 	"tenure/internal/platform/sched"
@@ -46,7 +44,7 @@ type runWriter struct {
 	directories     directoryBuilder
 	chunk           []byte
 	block           []byte
-	filterBuilder   xorfilter.BinaryFuseBuilder
+	filterBuilder   filterBuilder
 }
 
 // addEntry appends item, whose key has the given hash and is greater than every earlier key.
@@ -152,7 +150,7 @@ func (w *runWriter) finishSegment() error {
 	if len(w.hashes) == 0 {
 		return nil
 	}
-	filter, err := buildFilter(&w.filterBuilder, w.hashes)
+	filter, err := w.filterBuilder.buildFilter(w.hashes)
 	if err != nil {
 		return err
 	}

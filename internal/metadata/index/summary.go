@@ -26,11 +26,24 @@ type summary struct {
 	directories     *separatorTable
 }
 
-// buildFilter returns a filter of hashes, which it reorders.
-func buildFilter(builder *xorfilter.BinaryFuseBuilder, hashes []uint64) (xorfilter.BinaryFuse[uint16], error) {
-	// Construction can fail on duplicates, and a client can choose keys with equal hashes.
-	slices.Sort(hashes)
-	filter, err := xorfilter.BuildBinaryFuse[uint16](builder, slices.Compact(hashes))
+// filterBuilder reuses its memory for each segment of a run.
+type filterBuilder struct {
+	fuseBuilder xorfilter.BinaryFuseBuilder
+	seenHashes  map[uint64]struct{}
+}
+
+// buildFilter returns a filter of hashes, which it overwrites.
+func (b *filterBuilder) buildFilter(hashes []uint64) (xorfilter.BinaryFuse[uint16], error) {
+	if clear(b.seenHashes); b.seenHashes == nil {
+		b.seenHashes = make(map[uint64]struct{}, len(hashes))
+	}
+	// Construction can fail on duplicates, and a client can choose keys with equal hashes. A sort would take twice as long as the construction.
+	distinctHashes := slices.DeleteFunc(hashes, func(hash uint64) bool {
+		previousCount := len(b.seenHashes)
+		b.seenHashes[hash] = struct{}{}
+		return len(b.seenHashes) == previousCount
+	})
+	filter, err := xorfilter.BuildBinaryFuse[uint16](&b.fuseBuilder, distinctHashes)
 	if err != nil {
 		return filter, fmt.Errorf("build filter of %d keys: %w", len(hashes), err)
 	}
