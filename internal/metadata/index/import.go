@@ -42,6 +42,6 @@ func (i *Importer) Finish() error {
 	defer x.mutex.Unlock()
 	x.inventory.finishWrite(i.writer.record.Name, i.writer.valueCount)
 	runs = slices.Concat(x.state.runs, runs)
-	x.state = &state{active: x.state.active, runs: runs, filters: collectFilters(runs)}
+	x.state = &state{active: x.state.active, runs: runs, segments: newSegmentTable(runs)}
 	return nil
 }

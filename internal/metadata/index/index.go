@@ -12,12 +12,8 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-const (
-	// preloadConcurrency limits the summary reads that one Preload has in flight.
-	preloadConcurrency = 8
-	// typicalRunCount is the number of runs that a lookup handles without allocating.
-	typicalRunCount = 32
-)
+// preloadConcurrency limits the summary reads that one Preload has in flight.
+const preloadConcurrency = 8
 
 // Index is the ordered key-value map of one shard at one epoch. It is safe for concurrent use.
 type Index struct {
@@ -44,9 +40,9 @@ type state struct {
 	active *memtable
 	frozen []*memtable
 	runs   []*run
-	// filters has an element for each run.
-	filters []runFilter
-	journal journal
+	// segments describes runs.
+	segments segmentTable
+	journal  journal
 }
 
 // Statistics describes the size of an Index.
@@ -96,7 +92,7 @@ func (s *Store) openManifest(shard clustermap.ShardID, epoch clustermap.Version,
 		}
 	}
 	s.adoptPrefetched(shard, x.state.runs)
-	x.state.filters = collectFilters(x.state.runs)
+	x.state.segments = newSegmentTable(x.state.runs)
 	x.inventory.manifests = []manifestReference{newManifestReference(manifest, x.state)}
 	return x, record, nil
 }
@@ -146,7 +142,7 @@ func (x *Index) Get(key []byte) (value []byte, found bool, err error) {
 	x.mutex.Unlock()
 	defer x.unpinState(current)
 	if kind == kindAbsent {
-		if err = x.loadKeySummaries(current.runs, key); err == nil {
+		if err = x.loadKeySummaries(&current.segments, key); err == nil {
 			value, kind, err = current.findImmutableEntry(key, hash, true)
 		}
 	}
@@ -163,43 +159,25 @@ func (s *state) findImmutableEntry(key []byte, hash uint64, mayBlock bool) ([]by
 			return value, kind, nil
 		}
 	}
-	// The filters are found and probed in loops of their own, so that the cache misses of the probes overlap.
-	probes := make([]probe, 0, typicalRunCount)
-	for index := range s.filters {
-		if filter, isInRange := s.filters[index].findFilter(s.runs[index], key); isInRange {
-			probes = append(probes, probe{filter, index})
-		}
-	}
-	for _, next := range probes {
-		if next.filter != nil && !next.filter.Contains(hash) {
-			continue
-		}
-		index := next.runIndex
-		part := s.runs[index].findSegment(key)
-		if !part.mayContain(hash) {
-			continue
-		}
-		if value, kind, err := s.runs[index].findEntry(part, key, hash, mayBlock); kind != kindAbsent || err != nil {
-			return value, kind, err
+	for _, probeIndex := range s.segments.findRow(key) {
+		if next := &s.segments.probes[probeIndex]; probeIndex != noProbe && next.mayContain(hash) {
+			if value, kind, err := next.run.findEntry(next.segment, key, hash, mayBlock); kind != kindAbsent || err != nil {
+				return value, kind, err
+			}
 		}
 	}
 	return nil, kindAbsent, nil
 }
 
 // loadKeySummaries loads, in parallel, the summaries that a lookup of key needs.
-func (x *Index) loadKeySummaries(runs []*run, key []byte) error {
+func (x *Index) loadKeySummaries(table *segmentTable, key []byte) error {
 	var missing []runSegment
-	for _, source := range runs {
-		if part := source.findSegment(key); part != nil && part.summary.Load() == nil {
-			missing = append(missing, runSegment{source, part})
+	for _, probeIndex := range table.findRow(key) {
+		if next := &table.probes[probeIndex]; probeIndex != noProbe && next.filter.Fingerprints == nil && next.segment.summary.Load() == nil {
+			missing = append(missing, next.runSegment)
 		}
 	}
 	return x.loadSummaries(missing, transferConcurrency)
-}
-
-type runSegment struct {
-	run     *run
-	segment *segment
 }
 
 func (x *Index) loadSummaries(missing []runSegment, concurrency int) error {
@@ -233,7 +211,15 @@ func (x *Index) Preload() error {
 			missing = append(missing, runSegment{source, &source.segments[index]})
 		}
 	}
-	return x.loadSummaries(missing, preloadConcurrency)
+	if err := x.loadSummaries(missing, preloadConcurrency); err != nil {
+		return err
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	next := *x.state
+	next.segments = newSegmentTable(next.runs)
+	x.state = &next
+	return nil
 }
 
 func (x *Index) getState() *state {
@@ -257,11 +243,11 @@ func (x *Index) Freeze() bool {
 	defer x.mutex.Unlock()
 	if current := x.state; current.active.newest.keyCount > 0 {
 		x.state = &state{
-			active:  newMemtable(current.active.newest.keyCount),
-			frozen:  slices.Concat([]*memtable{current.active}, current.frozen),
-			runs:    current.runs,
-			filters: collectFilters(current.runs),
-			journal: current.journal,
+			active:   newMemtable(current.active.newest.keyCount),
+			frozen:   slices.Concat([]*memtable{current.active}, current.frozen),
+			runs:     current.runs,
+			segments: current.segments,
+			journal:  current.journal,
 		}
 	}
 	return len(x.state.frozen) > 0

@@ -12,12 +12,18 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-// shadowingSampleInterval is the number of entries for each sample of runRecord.ShadowingCount.
-const shadowingSampleInterval = 16
+// Each sample of runRecord.ShadowingCount probes the filter of every older run. There is one for every
+// minShadowingSampleInterval entries, and a merge takes about maxShadowingSampleCount at most.
+const (
+	minShadowingSampleInterval = 16
+	maxShadowingSampleCount    = 512
+)
 
 // rewrite describes a flush or a merge: the replacement of adjacent memtables or runs by one run.
 type rewrite struct {
 	sources []cursor
+	// mergedEntryCount counts the entries of the sources that are runs.
+	mergedEntryCount int64
 	// olderRuns holds every run that is older than the sources.
 	olderRuns []*run
 	// isFlush is set for a flush, and isJournaled if the journal keeps its output.
@@ -119,6 +125,7 @@ func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) 
 	}
 	for _, source := range runs[first:end] {
 		job.sources = append(job.sources, &runCursor{run: source, background: true})
+		job.mergedEntryCount += source.EntryCount
 	}
 	startTime := x.store.runtime.Now()
 	byteCount, err := x.executeRewrite(job)
@@ -184,7 +191,7 @@ func (x *Index) executeRewrite(job *rewrite) (int64, error) {
 	x.inventory.finishWrite(writer.record.Name, writer.valueCount)
 	if err == nil {
 		x.state = job.replaceSources(*x.state, output)
-		x.state.filters = collectFilters(x.state.runs)
+		x.state.segments = newSegmentTable(x.state.runs)
 		if job.isFlush {
 			x.state.journal = x.state.journal.addFlush(getFlushPosition(writer.record.Name), output, job.isJournaled)
 		}
@@ -195,6 +202,7 @@ func (x *Index) executeRewrite(job *rewrite) (int64, error) {
 func (r *rewrite) writeRun(writer *runWriter) ([]*run, error) {
 	merged := mergingCursor{runtime: writer.index.store.runtime, sources: r.sources}
 	var sampleCount, shadowingSampleCount int64
+	sampleInterval := max(minShadowingSampleInterval, r.mergedEntryCount/maxShadowingSampleCount)
 	item, err := merged.seekEntry(nil)
 	for ; item != nil; item, err = merged.readEntry() {
 		r.updateEntry(item)
@@ -202,7 +210,7 @@ func (r *rewrite) writeRun(writer *runWriter) ([]*run, error) {
 		if item.kind == KindDelete && !r.isJournaled && !r.mayShadow(item.key, hash) {
 			continue
 		}
-		if writer.record.EntryCount%shadowingSampleInterval == 0 {
+		if writer.record.EntryCount == sampleCount*sampleInterval {
 			sampleCount++
 			if r.mayShadow(item.key, hash) {
 				shadowingSampleCount++

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/FastFilter/xorfilter"
-
 	"tenure/internal/backend"
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/sched"
@@ -132,52 +130,6 @@ func (r *run) findSegment(key []byte) *segment {
 		return &r.segments[segmentIndex]
 	}
 	return nil
-}
-
-// runFilter excludes most keys from a run without following a pointer into it. Each create probes every run of its shard
-// twice, and finds them cold. Most runs are small, and have one segment.
-type runFilter struct {
-	// filter has no fingerprints unless the run has one segment, whose summary was loaded.
-	filter xorfilter.BinaryFuse[uint16]
-	// lastRange is the first byte of the run's last key.
-	lastRange byte
-}
-
-func collectFilters(runs []*run) []runFilter {
-	filters := make([]runFilter, len(runs))
-	for index, source := range runs {
-		if len(source.LastKey) > 0 {
-			filters[index].lastRange = source.LastKey[0]
-		}
-		if loaded := source.segments[0].summary.Load(); loaded != nil && len(source.segments) == 1 {
-			filters[index].filter = loaded.filter
-		}
-	}
-	return filters
-}
-
-// probe is the filter of one run for a key, or nil if that is not loaded.
-type probe struct {
-	filter   *xorfilter.BinaryFuse[uint16]
-	runIndex int
-}
-
-// findFilter returns the filter of a probe of source, unless key is outside the run's range.
-func (f *runFilter) findFilter(source *run, key []byte) (filter *xorfilter.BinaryFuse[uint16], isInRange bool) {
-	switch {
-	case len(key) > 0 && key[0] > f.lastRange:
-		return nil, false
-	case f.filter.Fingerprints != nil:
-		return &f.filter, true
-	}
-	part := source.findSegment(key)
-	if part == nil {
-		return nil, false
-	}
-	if loaded := part.summary.Load(); loaded != nil {
-		filter = &loaded.filter
-	}
-	return filter, true
 }
 
 // mayContain returns false only if s is nil, or its filter is loaded and excludes hash.
