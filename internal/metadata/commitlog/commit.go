@@ -132,6 +132,7 @@ func (l *Log) needsFenceCheck() bool {
 
 // startChecker requires l.mutex.
 func (l *Log) startChecker() {
+	l.endWaitForBatch()
 	if !l.checkerRunning && l.needsFenceCheck() {
 		l.checkerRunning = true
 		l.runtime.GoOnLoop(l.runFenceChecks)
@@ -143,6 +144,7 @@ func (l *Log) startChecker() {
 func (l *Log) runFenceChecks() {
 	var waiters []Waiter
 	for {
+		l.waitForNextBatch()
 		l.mutex.Lock()
 		if !l.needsFenceCheck() {
 			l.checkerRunning = false
@@ -153,6 +155,7 @@ func (l *Log) runFenceChecks() {
 			waiters, l.unchecked = l.unchecked, waiters
 		}
 		coveredPrefix, coveredReplayStart := l.writtenPrefix, l.writtenReplayStart
+		l.sharing.checkedSequence, l.sharing.isWaiting = l.released, false
 		l.mutex.Unlock()
 
 		startTime := l.runtime.Now()

@@ -116,6 +116,7 @@ type Log struct {
 	// dueSequence is the last batch that the lease needs committed, although it may not be released.
 	dueSequence uint64
 	protection  protection
+	sharing     checkSharing
 	// writtenReplayStart and committedReplayStart are from the headers of batches writtenPrefix and committed.
 	writtenReplayStart, committedReplayStart uint64
 	committed                                uint64
@@ -136,6 +137,7 @@ func Start(ctx context.Context, runtime sched.Runtime, store backend.Backend, in
 	log := &Log{
 		runtime: runtime, store: store, incarnation: incarnation, partition: getPartition(incarnation), options: options, logger: logger,
 		pending: []*pendingBatch{{}}, spare: &pendingBatch{}, protection: protection{copyEnded: runtime.NewSignal()}, awaitedChanged: runtime.NewSignal(),
+		sharing: checkSharing{released: runtime.NewSignal()},
 	}
 	log.ctx, log.cancel = context.WithCancel(ctx)
 	log.startRenewal()
