@@ -111,6 +111,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Small costs in the gateway](gateway-small-costs.md)
 - [Pacing batches by their queueing delay](batch-pacing.md)
 - [The owner's cost for each request and for each commit](owner-batches.md)
+- [Reads share the fence get of a batch](shared-fence-gets.md)
 - [What an idle process spends](idle-cost.md)
 - [The cost of a create in a wide cluster](wide-clusters.md)
 - [Each role's memory beside `684e2d1`](memory-by-role.md)
