@@ -36,8 +36,7 @@ type pendingWrite struct {
 	includesFormat1 bool
 	// format1 is then set if format 1, which normalized no parameter, gave the request other fingerprints than formats 2 and 3.
 	format1 fingerprintPair
-	// hashing is the result of startContentCheck for the body that is being stored.
-	hashing object.HashingBody
+	hashing bodyHashing
 	// discardCause is set if the body was not stored. See omitBody.
 	discardCause error
 	permit       flow.Permit

@@ -10,18 +10,38 @@ import (
 	"tenure/internal/object"
 )
 
-// startContentCheck returns body if write needs its SHA-256 under the gateway's map, and body will compute that. Otherwise it returns nil.
-// A wrong nil costs only time, since the owner then asks for the check (R41).
-func (g *Gateway) startContentCheck(write *pendingWrite, body digestedBody) object.HashingBody {
-	hashing, canHash := body.(object.HashingBody)
-	if !canHash || write.Operation != metadatarpc.OperationPut {
-		return nil
+// bodyHashing says what a write takes from the SHA-256 of the body that is being stored.
+type bodyHashing struct {
+	body                            object.HashingBody
+	checksContent, hasContentDigest bool
+}
+
+// startHashing makes body compute its SHA-256, if it can, and write needs that for a ContentDigest (R28) or under the gateway's map (R41).
+// An omitted content check costs only time, since the owner then asks for it.
+func (g *Gateway) startHashing(write *pendingWrite, body digestedBody) (hashing bodyHashing) {
+	if hashing.body, _ = body.(object.HashingBody); hashing.body == nil {
+		return hashing
 	}
-	if bucket := g.watcher.GetMap().FindBucket(write.request.Bucket); bucket == nil || !bucket.IsContentAddressed(write.name.Key) {
-		return nil
+	if write.Operation == metadatarpc.OperationPut {
+		bucket := g.watcher.GetMap().FindBucket(write.request.Bucket)
+		hashing.checksContent = bucket != nil && bucket.IsContentAddressed(write.name.Key)
 	}
-	hashing.RequireSHA256()
+	hashing.hasContentDigest = write.Object.ETag.Suffix == 0 && g.endpoint.GetClusterVersion().IsActive(object.DigestVersion)
+	if hashing.checksContent || hashing.hasContentDigest {
+		hashing.body.RequireSHA256()
+	}
 	return hashing
+}
+
+// describeContent requires that the body has been read to its end. It replaces earlier results, since a copy may store several bodies.
+func (h bodyHashing) describeContent(key string, content *object.Object) {
+	content.ContentCheck, content.ContentDigest = object.ContentUnchecked, object.ContentDigest{}
+	if h.checksContent {
+		content.ContentCheck = object.CheckContent(key, h.body.GetSHA256())
+	}
+	if h.hasContentDigest {
+		content.ContentDigest = object.TruncateSHA256(h.body.GetSHA256())
+	}
 }
 
 // commitCheckedContent commits a put or a completion whose owner has asked whether its stored bytes have the SHA-256 in its key (R41).

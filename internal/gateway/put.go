@@ -51,7 +51,7 @@ func (g *Gateway) StartPut(input *object.PutInput, receiver sched.Receiver[objec
 	case !write.isRefused() && g.reserveReplaceBuffer(input):
 		write.finishPut(g.putReplace(write, input))
 	case !write.isRefused() && input.Size <= pacedBytes:
-		write.hashing = g.startContentCheck(write, input.Body)
+		write.hashing = g.startHashing(write, input.Body)
 		g.startStoring(write, input.Body, input.Size, (*storingPut)(write))
 	default:
 		write.startCommit(g.storeBody(write, input.Body, input.Size))

@@ -34,6 +34,7 @@ func (g *Gateway) putReplace(write *pendingWrite, input *object.PutInput) (outco
 	if input.Size > pacedBytes {
 		write.permit.Suspend() // The body may still be arriving.
 	}
+	write.hashing = g.startHashing(write, input.Body)
 	body, err := readSmallBody(input.Body, input.Size)
 	if err != nil {
 		return outcome, err

@@ -53,7 +53,7 @@ func (b *measuredBody) Read(data []byte) (int, error) {
 
 // storeBody returns once body is verified and has its synced copies (P1), or was discarded because write will not be accepted.
 func (g *Gateway) storeBody(write *pendingWrite, body digestedBody, size int64) (err error) {
-	write.hashing = g.startContentCheck(write, body)
+	write.hashing = g.startHashing(write, body)
 	if write.needsCRCs {
 		crcs := checksum.NewCRCSet()
 		body = observedBody{body, crcs}
@@ -85,9 +85,6 @@ func (g *Gateway) storeBody(write *pendingWrite, body digestedBody, size int64) 
 
 // describeStoredBody is describeBody for a body that has been stored or discarded.
 func describeStoredBody(write *pendingWrite, body digestedBody, size int64) {
-	if write.Object.ContentCheck = object.ContentUnchecked; write.hashing != nil { // A copy may store several bodies.
-		write.Object.ContentCheck = object.CheckContent(write.name.Key, write.hashing.GetSHA256())
-	}
 	if describeBody(write, body, size); write.discardCause != nil {
 		write.omitBody(size, write.discardCause)
 	}
@@ -153,6 +150,7 @@ func (g *Gateway) writePieces(write *pendingWrite, body io.Reader, size int64) (
 func describeBody(write *pendingWrite, body digestedBody, size int64) {
 	write.Object.Size = size
 	write.Object.ETag.Digest, write.Object.Attributes.Checksum = body.GetDigests()
+	write.hashing.describeContent(write.name.Key, &write.Object)
 }
 
 func drainBody(body io.Reader) error {

@@ -15,7 +15,7 @@ import (
 // are adjacent, so that one scan covers them.
 const (
 	rangeCompletion    = 'c' // Upload ID. Value: storedCompletion.
-	rangeDisplacedETag = 'e' // Hash of bucket ID, key and ETag. Value: displacedETagValue.
+	rangeDisplacedETag = 'e' // Hash of bucket ID, key and ETag. Value: an object.ContentDigest, or unknownDigestValue.
 	rangeUsage         = 'l' // Epoch, sequence. Value: a map version or 0, and a usage.Table.
 	rangeObject        = 'o' // Bucket ID, key. Value: object.Object.
 	rangePart          = 'p' // Upload ID, part number. Value: metadatarpc.Entry.

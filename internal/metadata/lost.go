@@ -3,7 +3,6 @@ package metadata
 import (
 	"slices"
 
-	"tenure/internal/metadata/index"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
@@ -20,8 +19,7 @@ func (s *Server) DeleteLost(entry *metadatarpc.Entry, lost object.Piece) error {
 			return nil
 		}
 		t.stageRemoval(current.Bucket, current.Key, &current.Object)
-		t.keyScratch = appendDisplacedETagKey(t.keyScratch[:0], current.Bucket, current.Key, current.Object.ETag)
-		t.record = appendMutation(t.record, index.KindSetExpiring, t.keyScratch, displacedETagValue)
+		t.stageDisplacedETag(current.Bucket, current.Key, &current.Object)
 		return nil
 	})
 }

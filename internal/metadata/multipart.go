@@ -278,7 +278,7 @@ func meetsExpectation(size int64, checksum object.Checksum, expected *object.Obj
 
 // assembleVersion joins parts, and verifies the size and checksum that expected declares.
 func assembleVersion(attributes object.Attributes, parts []object.Part, expected *object.Object) (object.Object, metadatarpc.Status) {
-	version := object.Object{Attributes: attributes}
+	version := object.Object{Attributes: attributes, ContentDigest: object.CombinePartDigests(parts)}
 	digests := make([]byte, 0, md5.Size*len(parts))
 	for index := range parts {
 		part := &parts[index].Object

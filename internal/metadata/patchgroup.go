@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"crypto/md5"
+	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -309,6 +310,9 @@ func (g *patchGroup) encodeBody() error {
 	}
 	g.last.HotBody = text
 	contentTag := object.ETag{Digest: md5.Sum(text)}
+	if g.shard.owner.Endpoint.GetClusterVersion().IsActive(object.DigestVersion) { // R45
+		g.version.ContentDigest = object.TruncateSHA256(sha256.Sum256(text))
+	}
 	g.version.Size, g.version.Attributes.Headers = int64(len(text)), updateFileHeaders(g.base.Attributes.Headers, g.shard.owner.Endpoint.Runtime.GetWallTime(), contentTag.Digest)
 	algorithm := g.base.Attributes.Checksum.Algorithm
 	if hash, isSupported := checksum.New(algorithm); isSupported {

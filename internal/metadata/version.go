@@ -9,8 +9,8 @@ import (
 	"tenure/internal/object"
 )
 
-// displacedETagValue is the value of each entry in rangeDisplacedETag, whose key says everything.
-var displacedETagValue = msgp.AppendNil(nil)
+// unknownDigestValue is the value in rangeDisplacedETag for a version without a ContentDigest.
+var unknownDigestValue = msgp.AppendNil(nil)
 
 // stageVersion makes content the key's current version. content.ETag is the tag of its bytes.
 func (w *clientWrite) stageVersion(content object.Object) (metadatarpc.Outcome, error) {
@@ -21,13 +21,13 @@ func (w *clientWrite) stageVersion(content object.Object) (metadatarpc.Outcome, 
 	if version.WriterNumber, err = w.internWriter(w.AccessKeyID); err != nil {
 		return metadatarpc.Outcome{}, err
 	}
+	if version.ETag, err = w.selectETag(version); err != nil {
+		return metadatarpc.Outcome{}, err
+	}
 	if w.current != nil {
-		if version.ETag, err = w.selectETag(version.ETag); err != nil {
-			return metadatarpc.Outcome{}, err
-		}
 		version.ModifiedAt = max(version.ModifiedAt, w.current.ModifiedAt)
 		w.stageOutcome(w.current.Creator.ID, getCreatorOutcome(w.current))
-		w.stageDisplacedETag()
+		w.stageDisplacedETag(w.bucket.ID, w.key, w.current)
 	}
 	w.stageObject(w.getObjectKey(w.bucket.ID, w.key), version)
 	if len(w.HotBody) > 0 {
@@ -42,16 +42,20 @@ func (w *clientWrite) stampVersion(version *object.Object) {
 	version.WrittenAt = w.getWriteTime(w.bucket, w.BegunAt)
 }
 
-// selectETag returns the tag of a version that displaces the current one. That is
-// contentTag, unless the write is a replace and contentTag could revive a stale If-Match (R28).
-func (w *clientWrite) selectETag(contentTag object.ETag) (object.ETag, error) {
-	if !w.isReplace() {
-		return contentTag, nil
+// selectETag returns the tag of a new version: that of content, unless it could revive a stale If-Match (R28).
+func (w *clientWrite) selectETag(content *object.Object) (object.ETag, error) {
+	isRepeated := w.isReplace() && !w.hasCompleteETagHistory()
+	if !isRepeated {
+		var err error
+		if isRepeated, err = w.repeatsETag(w.bucket.ID, content); !isRepeated {
+			return content.ETag, err
+		}
 	}
-	if isRecent, err := w.isRecentETag(contentTag); !isRecent {
-		return contentTag, err
+	previous := object.ETag{Digest: content.ContentDigest}
+	if w.isReplace() && w.current != nil {
+		previous = w.current.ETag
 	}
-	return object.DeriveOpaqueETag(w.current.ETag, contentTag, w.Object.Creator.ID), nil
+	return object.DeriveOpaqueETag(previous, content.ETag, w.Object.Creator.ID), nil
 }
 
 // isReplace reports whether the write derives from the version that it displaces: it is a patch, or names that ETag.
@@ -59,19 +63,33 @@ func (w *clientWrite) isReplace() bool {
 	return w.Operation == metadatarpc.OperationPatch || w.Conditions.NamesETag() || w.uploadConditions.NamesETag()
 }
 
-// isRecentETag reports whether tag is the key's ETag, or may have been within the outcomes' retention.
-func (w *clientWrite) isRecentETag(tag object.ETag) (bool, error) {
+// hasCompleteETagHistory reports whether each ETag that the key has lost within the outcomes' retention is recorded.
+func (w *clientWrite) hasCompleteETagHistory() bool {
 	options, historyStart := &w.shard.owner.options, w.bucket.ETagHistoryStart
-	if tag == w.current.ETag || historyStart == 0 || w.clusterMap.ClusterTime < historyStart.Add(options.RetryWindow+options.RequestAgeLimit) {
-		return true, nil
-	}
-	w.keyScratch = appendDisplacedETagKey(w.keyScratch[:0], w.bucket.ID, w.key, tag)
-	value, err := w.getValue(w.keyScratch)
-	return value != nil, err
+	return historyStart != 0 && w.clusterMap.ClusterTime >= historyStart.Add(options.RetryWindow+options.RequestAgeLimit)
 }
 
-// stageDisplacedETag records that the current version's ETag ends with this write.
-func (w *clientWrite) stageDisplacedETag() {
-	w.keyScratch = appendDisplacedETagKey(w.keyScratch[:0], w.bucket.ID, w.key, w.current.ETag)
-	w.record = appendMutation(w.record, index.KindSetExpiring, w.keyScratch, displacedETagValue)
+// repeatsETag reports whether the tag of content is the key's current or a recorded one in bucket, and the write is a replace or has other bytes.
+func (w *clientWrite) repeatsETag(bucket clustermap.BucketID, content *object.Object) (bool, error) {
+	isReplace := w.isReplace()
+	if !isReplace && !content.ContentDigest.IsKnown() {
+		return false, nil
+	}
+	if w.current != nil && w.current.ETag == content.ETag {
+		return isReplace || content.ContentDigest.DiffersFrom(w.current.ContentDigest), nil
+	}
+	w.keyScratch = appendDisplacedETagKey(w.keyScratch[:0], bucket, w.key, content.ETag)
+	value, err := w.getValue(w.keyScratch)
+	hasDigest := len(value) == len(content.ContentDigest)
+	return isReplace && value != nil || hasDigest && content.ContentDigest.DiffersFrom(object.ContentDigest(value)), err
+}
+
+// stageDisplacedETag records that the ETag of version ends with this decision.
+func (t *transaction) stageDisplacedETag(bucket clustermap.BucketID, key string, version *object.Object) {
+	value := unknownDigestValue
+	if version.ContentDigest.IsKnown() {
+		value = version.ContentDigest[:]
+	}
+	t.keyScratch = appendDisplacedETagKey(t.keyScratch[:0], bucket, key, version.ETag)
+	t.record = appendMutation(t.record, index.KindSetExpiring, t.keyScratch, value)
 }

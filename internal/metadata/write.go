@@ -245,7 +245,7 @@ func (w *clientWrite) decideDelete() (metadatarpc.Outcome, error) {
 	status := w.checkConditions()
 	if status == metadatarpc.StatusOK && w.current != nil {
 		w.stageRemoval(w.bucket.ID, w.key, w.current)
-		w.stageDisplacedETag()
+		w.stageDisplacedETag(w.bucket.ID, w.key, w.current)
 	}
 	return w.recordStatus(status), nil
 }
@@ -280,7 +280,7 @@ func (w *clientWrite) decideRewrite() (metadatarpc.Outcome, error) {
 		return metadatarpc.Outcome{Status: metadatarpc.StatusSourceChanged}, nil
 	}
 	// The bytes are the same, so their MD5 would end a multipart ETag, or revive the one that an opaque ETag replaced (R28).
-	w.Object.ETag, w.Object.Parts = w.current.ETag, nil
+	w.Object.ETag, w.Object.ContentDigest, w.Object.Parts = w.current.ETag, w.current.ContentDigest, nil
 	for _, part := range w.current.Parts {
 		w.Object.Parts = append(w.Object.Parts, object.PartSummary{Size: part.Size})
 	}

@@ -7,6 +7,8 @@ import "github.com/tinylib/msgp/msgp"
 func (o *Object) MarshalMsg(encoded []byte) (_ []byte, err error) {
 	elementCount := uint32(7)
 	switch {
+	case o.ContentDigest.IsKnown():
+		elementCount = 12
 	case o.ContentCheck != ContentUnchecked:
 		elementCount = 11
 	case o.WriterJob != "":
@@ -40,6 +42,9 @@ func (o *Object) MarshalMsg(encoded []byte) (_ []byte, err error) {
 	}
 	if elementCount >= 11 {
 		encoded = msgp.AppendUint8(encoded, uint8(o.ContentCheck))
+	}
+	if elementCount >= 12 {
+		encoded = msgp.AppendBytes(encoded, o.ContentDigest[:])
 	}
 	return encoded, err
 }

@@ -15,7 +15,7 @@ func newFullObject() Object {
 		Pieces:     []Piece{{9, 10, 11, 12, 13}},
 		Parts:      []PartSummary{{Size: 14, Checksum: []byte{15}}, {Size: 16, Checksum: []byte{17}}},
 
-		WriterNumber: 18, WriterJob: "d", ContentCheck: ContentMatches,
+		WriterNumber: 18, WriterJob: "d", ContentCheck: ContentMatches, ContentDigest: ContentDigest{19},
 	}
 }
 
@@ -35,7 +35,7 @@ func TestObjectCodecKeepsEveryField(t *testing.T) {
 
 func TestObjectWithoutPartsEncodesNoElementForThem(t *testing.T) {
 	version := newFullObject()
-	version.Parts, version.WriterNumber, version.WriterJob, version.ContentCheck = nil, 0, "", ContentUnchecked
+	version.Parts, version.WriterNumber, version.WriterJob, version.ContentCheck, version.ContentDigest = nil, 0, "", ContentUnchecked, ContentDigest{}
 	encoded, err := version.MarshalMsg(nil)
 	require.NoError(t, err)
 	const expected = "9701" + "92c4100200000000000000000000000000000003" + "0405" + "92c4100600000000000000000000000000000007" +

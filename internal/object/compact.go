@@ -19,6 +19,8 @@ const (
 
 	algorithmBitCount    = 3
 	contentCheckBitCount = 2
+	// digestEscape, in the bits of the content check, says that the content check and the content digest follow.
+	digestEscape ContentCheck = 1<<contentCheckBitCount - 1
 )
 
 // ErrMalformedValue means that a compact value is truncated, or has a number outside its range.
@@ -55,7 +57,11 @@ func (o *Object) AppendStored(encoded []byte, mayBeCompact bool) []byte {
 	}
 	encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(encoded, piece.Extent), piece.Checksum)
 	encoded = binary.LittleEndian.AppendUint64(append(result.AppendCompact(encoded), o.Creator.ID[:]...), o.Creator.Fingerprint)
-	encoded = binary.AppendUvarint(encoded, uint64(o.WriterNumber)<<contentCheckBitCount|uint64(o.ContentCheck))
+	if writer := uint64(o.WriterNumber) << contentCheckBitCount; o.ContentDigest.IsKnown() || o.ContentCheck == digestEscape {
+		encoded = append(append(binary.AppendUvarint(encoded, writer|uint64(digestEscape)), byte(o.ContentCheck)), o.ContentDigest[:]...)
+	} else {
+		encoded = binary.AppendUvarint(encoded, writer|uint64(o.ContentCheck))
+	}
 	if o.WriterJob != "" || len(o.Attributes.Headers) > 0 {
 		encoded = appendCompactString(encoded, o.WriterJob)
 	}
@@ -80,6 +86,10 @@ func (o *Object) UnmarshalStored(value []byte) error {
 	o.Creator.Fingerprint = reader.readUint64()
 	writer := reader.readNumber(1<<(32+contentCheckBitCount) - 1)
 	o.WriterNumber, o.ContentCheck = WriterNumber(writer>>contentCheckBitCount), ContentCheck(writer%(1<<contentCheckBitCount))
+	if o.ContentCheck == digestEscape {
+		o.ContentCheck = ContentCheck(reader.readNumber(uint64(digestEscape)))
+		reader.copyBytes(o.ContentDigest[:])
+	}
 	if len(reader.remaining) > 0 {
 		o.WriterJob = reader.readString()
 	}

@@ -3,6 +3,7 @@ package object
 import (
 	"encoding/hex"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,6 +49,10 @@ func TestCompactFormHasStableBytes(t *testing.T) {
 		"09" + "01000000000000000000000000000000" + "80a0f1c2b134" + "06070809" +
 		"02000000000000000000000000000000" + "0300000000000080" + "05" + "136a6f62" + "0001" + "1c782d616d7a2d6d6574612d61" + "10"
 	require.Equal(t, expected, hex.EncodeToString(requireRoundTrip(t, &version)))
+
+	version.ContentDigest = ContentDigest{10}
+	withDigest := strings.Replace(expected, "05"+"136a6f62", "07"+"01"+"0a000000000000000000000000000000"+"136a6f62", 1)
+	require.Equal(t, withDigest, hex.EncodeToString(requireRoundTrip(t, &version)))
 }
 
 func TestCompactTablesAreStable(t *testing.T) {
@@ -103,7 +108,7 @@ func TestCompactFormKeepsAnyValues(t *testing.T) {
 			Size: piece.Length, Pieces: []Piece{piece}, ETag: rapid.Make[ETag]().Draw(t, "etag"), Creator: rapid.Make[Request]().Draw(t, "creator"),
 			ModifiedAt: rapid.Int64().Draw(t, "modified"), WrittenAt: clustermap.ClusterTime(rapid.Int64().Draw(t, "written")),
 			WriterNumber: WriterNumber(rapid.Uint32().Draw(t, "writer")), WriterJob: text.Draw(t, "job"),
-			ContentCheck: ContentCheck(rapid.IntRange(0, 3).Draw(t, "check")),
+			ContentCheck: ContentCheck(rapid.IntRange(0, 3).Draw(t, "check")), ContentDigest: rapid.OneOf(rapid.Just(ContentDigest{}), rapid.Make[ContentDigest]()).Draw(t, "digest"),
 		}
 		version.Attributes.Checksum = Checksum{Algorithm: kind.algorithm, Value: rapid.SliceOfN(rapid.Byte(), kind.byteCount, kind.byteCount).Draw(t, "value")}
 		for range rapid.IntRange(0, 3).Draw(t, "header count") {

@@ -23,7 +23,8 @@ func IsContentAddress(key string) bool {
 
 func getLastSegment(key string) string { return key[strings.LastIndexByte(key, '/')+1:] }
 
-// HashingBody is a body that can compute its SHA-256 while it is read. The bytes of any other are read again from storage if a rule needs that.
+// HashingBody is a body that can compute its SHA-256 while it is read. Every body of a front end is one.
+// Any other gets no ContentDigest, and is read again from storage if a rule needs its SHA-256.
 type HashingBody interface {
 	// RequireSHA256 must precede the first read.
 	RequireSHA256()

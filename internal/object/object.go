@@ -81,6 +81,8 @@ type Object struct {
 	WriterJob string
 	// ContentCheck is set if a gateway has compared the bytes with the key.
 	ContentCheck ContentCheck
+	// ContentDigest is unknown for a version from before DigestVersion, and for one whose ETag derives from its SHA-256.
+	ContentDigest ContentDigest `since:"13"`
 	// Writer is the access key ID that WriterNumber stands for, or the role and the job. It is not stored, and is set only by a lookup that asks for it.
 	Writer string `msg:"-"`
 	// PiecesOffset is the offset of Pieces[0] within the object. It is not stored, and is set only by SelectRange.
@@ -106,6 +108,9 @@ const (
 	ContentMatches
 	ContentDiffers
 )
+
+// ContentDigest is the first half of a body's SHA-256. It distinguishes bodies that were crafted to share an MD5 (R28). Zero means unknown.
+type ContentDigest [16]byte
 
 // WriterNumber stands for an access key ID or a role within one shard.
 type WriterNumber uint32

@@ -449,6 +449,30 @@ func (z ContentCheck) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ContentDigest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, (z)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ContentDigest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	bts, err = msgp.ReadExactBytes(bts, (z)[:])
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ContentDigest) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ETag) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -927,6 +951,14 @@ func (z *Object) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = msgp.ReadExactBytes(bts, (z.ContentDigest)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ContentDigest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -949,7 +981,7 @@ func (z *Object) Msgsize() (s int) {
 	for za0004 := range z.Parts {
 		s += 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Parts[za0004].Checksum)
 	}
-	s += msgp.Uint32Size + msgp.StringPrefixSize + len(z.WriterJob) + msgp.Uint8Size
+	s += msgp.Uint32Size + msgp.StringPrefixSize + len(z.WriterJob) + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
 	return
 }
 

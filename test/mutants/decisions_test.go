@@ -8,10 +8,14 @@ func init() {
 			setTest(gatewayPackage, "TestOutcomesOutlastTheirBucket"),
 		newMutant(15, "a retry does not consult a bucket that is deleted while it waits", "gateway/commit.go", "g.rebindWrite(write, bucket.ID)", "write.request.Bucket = bucket.ID").
 			setTest(gatewayPackage, "TestRetryThatSpansABucketDeletionGetsItsOutcome"),
-		newMutant(28, "a replace revives a displaced ETag", "metadata/version.go", "return value != nil, err", "return value != nil && false, err").
+		newMutant(28, "a replace revives a displaced ETag", "metadata/version.go", "isReplace && value != nil ||", "false ||").
 			setTest(gatewayPackage, "TestReplaceGetsPlainETagUnlessItIsRecent"),
-		newMutant(28, "a delete does not record its displaced ETag", "metadata/write.go", "w.stageDisplacedETag()", "").
+		newMutant(28, "a delete does not record its displaced ETag", "metadata/write.go", "w.stageDisplacedETag(w.bucket.ID, w.key, w.current)", "").
 			setTest(gatewayPackage, "TestReplaceGetsPlainETagUnlessItIsRecent"),
+		newMutant(28, "other bytes keep the current ETag", "metadata/version.go", " || content.ContentDigest.DiffersFrom(w.current.ContentDigest)", "").
+			setTest(gatewayPackage, "TestStaleIfMatchFailsAgainstOtherBytesWithTheSameMD5"),
+		newMutant(28, "a displaced ETag has no digest", "metadata/version.go", "if version.ContentDigest.IsKnown() {", "if false {").
+			setTest(gatewayPackage, "TestStaleIfMatchFailsAgainstOtherBytesWithTheSameMD5"),
 		newMutant(28, "a copy onto itself commits against any version", "metadata/write.go", "metadatarpc.GetVersionID(w.current) != w.Details.SourceVersion", "false").
 			setTest(gatewayPackage, "TestCopyOntoItselfNeverUndoesAWrite"),
 	)

@@ -13,7 +13,7 @@ func init() {
 			setTest(gatewayPackage, slowPutTest),
 		newMutant(16, "a gateway trusts its list of deleted buckets for a request of any age", "gateway/commit.go", "g.watcher.GetMap().IsStampExpired(write.Stamp)", "false").
 			setTest(gatewayPackage, slowPutTest),
-		newMutant(28, "a copy onto itself takes the MD5 as its ETag", "metadata/write.go", "w.Object.ETag, w.Object.Parts = w.current.ETag, nil", "").
+		newMutant(28, "a copy onto itself takes the MD5 as its ETag", "metadata/write.go", "w.Object.Parts = w.current.ETag, w.current.ContentDigest, nil", "w.Object.Parts = w.Object.ETag, w.Object.ContentDigest, nil").
 			setTest(gatewayPackage, "TestDecisions"),
 		newMutant(30, "a copy commits after its source was revoked", "metadata/revocation.go", "isSourceRevoked(current, request.Write)", "false").
 			setTest(gatewayPackage, "TestCopyIsRefusedIfItsSourceIsRevokedAfterTheRead"),
