@@ -13,6 +13,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Sealing before the lease expires](early-seals.md)
 - [A takeover over slow links](takeover-round-trips.md)
 - [Slow owners, hot shards and the pause of a handoff](slow-owners.md)
+- [Owners on starved hosts, and the maps of their moves](starved-hosts.md)
 - [Peer health, resends and the relay](peer-health.md)
 - [Distributing the cluster map](map-distribution.md)
 - [Liveness in a cluster of 1,000 processes](large-clusters.md)

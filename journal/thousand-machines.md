@@ -111,4 +111,4 @@ each option changes failure detection or the pace of eviction, the simulator cha
 
 - **The five witnesses are near their limit.** Each map costs every busy owner a round, so they got 1,300 to 2,000 a second. Outside the storms up to 0.3% of the answers were unprotected, and all of one owner's for a minute after the first.
 - **A GET of a busy manifest got no answer for 20 s** in the storm, not even a 503. It was not traced.
-- `tenure create` and `tenure status --wait` may never find such a cluster healthy, since some owner is nearly always slow or moving.
+- `tenure create` and `tenure status --wait` may never find such a cluster healthy, since some owner is nearly always slow or moving. [That has changed.](starved-hosts.md#waiting-for-a-healthy-cluster)

@@ -9,7 +9,7 @@
 // Winning an election creates a term, which commits maps and has one part for each job:
 //
 //   - ownershipManager admits and seals members, and executes liveness.Plan (R8 to R11). It applies slowMemberPolicy
-//     to the pings that gatewayTable takes from the planner's summaries, and the utilizations that probes return.
+//     to the pings that gatewayTable takes from the planner's summaries, the utilizations that probes return, and the request rates.
 //   - weightManager gives hot shards a weight, which the placement in package clustermap balances.
 //   - changeExecutor applies changes of buckets, access keys and drains exactly once (R15, R19).
 //

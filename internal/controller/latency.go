@@ -144,9 +144,14 @@ func getMedianLateRatio(members []clustermap.IncarnationID, summaries map[cluste
 			ratios = append(ratios, summary.total.getLateRatio())
 		}
 	}
-	if len(ratios) == 0 {
+	return getLowerMedian(ratios)
+}
+
+// getLowerMedian sorts values. It returns 0 if there are none.
+func getLowerMedian(values []float64) float64 {
+	if len(values) == 0 {
 		return 0
 	}
-	slices.Sort(ratios)
-	return ratios[(len(ratios)-1)/2]
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
 }

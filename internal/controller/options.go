@@ -31,6 +31,8 @@ type Options struct {
 	LoadInterval time.Duration
 	// MinHotShardRate is the positive rate of requests per second below which a shard has no extra weight.
 	MinHotShardRate float64
+	// GrowthRequestRate is the rate of requests per second that a member may gain in each LoadInterval.
+	GrowthRequestRate float64
 	// ClusterTimeStep is the longest interval between two maps.
 	ClusterTimeStep time.Duration
 	// OutcomeRetention is the retry window of P4.
@@ -54,6 +56,7 @@ func GetDefaultOptions() Options {
 		MaxConcurrentMoves:  8,
 		LoadInterval:        2 * time.Second,
 		MinHotShardRate:     500,
+		GrowthRequestRate:   1000,
 		ClusterTimeStep:     2 * time.Second,
 		OutcomeRetention:    time.Hour,
 		StampMargin:         5 * time.Minute,

@@ -41,8 +41,8 @@ type ownershipManager struct {
 	sealCount    *atomic.Uint64
 	self         clustermap.IncarnationID
 	startedAt    time.Duration
-	// growthLimit is nil until the weightManager's first poll.
-	growthLimit atomic.Pointer[clustermap.GrowthLimit]
+	// loads is nil until the weightManager's first poll.
+	loads atomic.Pointer[loadSummary]
 	// sealErrors holds, by IncarnationID, the last error of each seal that is being retried.
 	sealErrors sync.Map
 
@@ -218,8 +218,8 @@ func checkSealedLog(current *clustermap.Map, incarnation clustermap.IncarnationI
 func (o *ownershipManager) takeSnapshot(current *clustermap.Map) *liveness.Snapshot {
 	snapshot := o.detector.takeSnapshot()
 	snapshot.Self, snapshot.AssignAt, snapshot.DeficitPublishedAt = o.self, o.assignAt, o.deficitPublishedAt
-	if limit := o.growthLimit.Load(); limit != nil {
-		snapshot.GrowthLimit = *limit
+	if loads := o.loads.Load(); loads != nil {
+		snapshot.GrowthLimit = loads.growthLimit
 	}
 	for _, member := range current.Members {
 		if o.sealing[member.Incarnation] {
@@ -281,6 +281,9 @@ func (o *ownershipManager) updateSlowMembers(draft *clustermap.Draft, snapshot *
 		summaries:      o.gateways.latencies.summarizeWindow(now),
 		getUtilization: func(member clustermap.IncarnationID) float64 { return snapshot.Rows[member].Utilization },
 		hasFullWindow:  now-o.startedAt >= latencyWindowSeconds*time.Second, logger: o.logger,
+	}
+	if loads := o.loads.Load(); loads != nil {
+		policy.requestRates = loads.requestRates
 	}
 	for _, member := range draft.Members {
 		// A dedicated member has no shards to move, and its role makes it late.

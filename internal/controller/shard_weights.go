@@ -21,18 +21,19 @@ const (
 	// maxHotToMovableRatio excludes a shard whose owner's other shards carry too little load for their move to help.
 	maxHotToMovableRatio = 10
 	loadPollConcurrency  = 32
-	// Between two polls, a member gains the shards of at most growthRequestRate requests per second, or 1/growthStepCount of its share if that is more.
+	// Between two polls, a member gains the shards of at most Options.GrowthRequestRate, or 1/growthStepCount of its share if that is more.
 	// A member that gets its whole share at once must accept every gateway's connections and load every filter under its full load (bug 1061).
-	growthRequestRate = 1000
-	growthStepCount   = 10
+	growthStepCount = 10
+	// meanSampleCount is the time constant of shardHistory.meanRate, in polls. With the default interval, that is the window of the pings.
+	meanSampleCount = 4
 )
 
 // shardHistory holds what a weightManager knows of one shard.
 type shardHistory struct {
 	latest   controllerrpc.ShardLoad
 	latestAt time.Duration
-	// rate is in requests per second. It keeps its value while the shard moves.
-	rate float64
+	// rate is in requests per second. It keeps its value while the shard moves. meanRate is its moving average.
+	rate, meanRate float64
 	// streakLength counts the samples in sequence that call for a higher weight, or, if negative, for a lower one.
 	streakLength int
 	// streakWeight is the extra weight nearest to the map's that one of those samples called for.
@@ -46,15 +47,22 @@ type weightManager struct {
 	endpoint rpc.Endpoint
 	options  *Options
 	shards   []shardHistory
-	// growthLimit receives a new value after each poll.
-	growthLimit *atomic.Pointer[clustermap.GrowthLimit]
+	// summary receives a new value after each poll.
+	summary *atomic.Pointer[loadSummary]
+}
+
+// loadSummary is what one poll of a weightManager contributes to the placement.
+type loadSummary struct {
+	growthLimit clustermap.GrowthLimit
+	// requestRates has the recent requests per second of each owner that has answered the poll.
+	requestRates map[clustermap.IncarnationID]float64
 }
 
 func (w *weightManager) startPolls(ctx context.Context) {
 	w.shards = make([]shardHistory, len(w.maps.getMap().Shards))
 	sched.RunPeriodically(ctx, w.endpoint.Runtime, w.options.LoadInterval, func() {
-		w.pollOwners(w.maps.getMap())
-		w.growthLimit.Store(w.planGrowth(w.maps.getMap()))
+		requestRates := w.pollOwners(w.maps.getMap())
+		w.summary.Store(&loadSummary{growthLimit: w.planGrowth(w.maps.getMap()), requestRates: requestRates})
 		if changes := w.planWeights(w.maps.getMap()); len(changes) > 0 {
 			w.maps.submitUntilEnd(func(draft *clustermap.Draft) {
 				for _, change := range changes {
@@ -65,8 +73,9 @@ func (w *weightManager) startPolls(ctx context.Context) {
 	})
 }
 
-func (w *weightManager) pollOwners(current *clustermap.Map) {
-	runtime := w.endpoint.Runtime
+// pollOwners updates the shards' rates, and returns loadSummary.requestRates.
+func (w *weightManager) pollOwners(current *clustermap.Map) map[clustermap.IncarnationID]float64 {
+	runtime, requestRates := w.endpoint.Runtime, map[clustermap.IncarnationID]float64{}
 	replies, receiveTimes := make([]controllerrpc.ShardLoads, len(current.Members)), make([]time.Duration, len(current.Members))
 	_ = sched.RunParallel(runtime, len(replies), loadPollConcurrency, func(index int) error {
 		if reply, err := controllerrpc.GetShardLoads.Call(w.endpoint, current.Members[index].GetPeer(), w.options.getCallTimeout(), &rpc.Empty{}); err == nil {
@@ -78,26 +87,29 @@ func (w *weightManager) pollOwners(current *clustermap.Map) {
 		for _, load := range reply.Shards {
 			if int(load.Shard) < len(w.shards) && load.Epoch == current.Shards[load.Shard].Epoch {
 				w.shards[load.Shard].recordLoad(load, receiveTimes[index])
+				requestRates[current.Members[index].Incarnation] += w.shards[load.Shard].meanRate
 			}
 		}
 	}
+	return requestRates
 }
 
 func (h *shardHistory) recordLoad(load controllerrpc.ShardLoad, now time.Duration) {
 	if load.Epoch == h.latest.Epoch && now > h.latestAt {
 		h.rate = float64(load.RequestCount-h.latest.RequestCount) / (now - h.latestAt).Seconds()
+		h.meanRate += (h.rate - h.meanRate) / meanSampleCount
 	}
 	h.latest, h.latestAt = load, now
 }
 
 // planGrowth returns the limit for the time until the next poll. Under a light load it exceeds any member's share.
-func (w *weightManager) planGrowth(current *clustermap.Map) *clustermap.GrowthLimit {
+func (w *weightManager) planGrowth(current *clustermap.Map) clustermap.GrowthLimit {
 	weights, totalRate := map[clustermap.IncarnationID]int{}, 0.0
 	for id, shard := range current.Shards {
 		weights[shard.Owner], totalRate = weights[shard.Owner]+shard.GetWeight(), totalRate+w.shards[id].rate
 	}
-	share, stepByRate := float64(len(w.shards))/float64(len(weights)), float64(len(w.shards))*growthRequestRate/max(totalRate, 1)
-	return &clustermap.GrowthLimit{BaseWeights: weights, Step: int(max(1, share/growthStepCount, stepByRate))}
+	share, stepByRate := float64(len(w.shards))/float64(len(weights)), float64(len(w.shards))*w.options.GrowthRequestRate/max(totalRate, 1)
+	return clustermap.GrowthLimit{BaseWeights: weights, Step: int(max(1, share/growthStepCount, stepByRate))}
 }
 
 // planWeights counts the current rates as one sample, and returns the changes of weight that are due.

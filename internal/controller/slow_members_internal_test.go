@@ -19,18 +19,22 @@ type memberLoad struct {
 	isSlow             bool
 }
 
-// countSlowMembers returns how many members of each of loads are slow after one decision.
-func countSlowMembers(loads []memberLoad) []int {
+// countSlowMembers returns how many members of each of loads are slow after one decision. requestRates has the rate of each member of the first loads.
+func countSlowMembers(loads []memberLoad, requestRates ...float64) []int {
 	draft, loadIndexes := clustermap.NewDraft(&clustermap.Map{}), map[clustermap.IncarnationID]int{}
 	policy := slowMemberPolicy{
 		summaries: map[clustermap.IncarnationID]latencySummary{}, logger: slog.New(slog.DiscardHandler),
 		getUtilization: func(member clustermap.IncarnationID) float64 { return loads[loadIndexes[member]].utilization },
+		requestRates:   map[clustermap.IncarnationID]float64{},
 	}
 	for loadIndex, load := range loads {
 		for range load.count {
 			incarnation := clustermap.IncarnationID(len(draft.Members) + 1)
 			draft.AddMember(clustermap.Node{Name: fmt.Sprint("metadata-", incarnation)}, incarnation)
 			draft.SetSlow(incarnation, load.isSlow, 0)
+			if loadIndex < len(requestRates) {
+				policy.requestRates[incarnation] = requestRates[loadIndex]
+			}
 			summary := latencySummary{total: pingBucket{answeredCount: 100, lateCount: load.latePercent}}
 			for second := range summary.seconds {
 				summary.seconds[second] = summary.total

@@ -129,7 +129,7 @@ func (t *term) runUntilEnd(parent context.Context) error {
 func (t *term) startPeriodicWork(ctx context.Context) {
 	sched.RunPeriodically(ctx, t.runtime, t.options.MaintenanceInterval, t.deleteGarbage)
 	t.startLogCollection(ctx)
-	(&weightManager{maps: t, endpoint: t.dependencies.Endpoint, options: t.options, growthLimit: &t.ownership.growthLimit}).startPolls(ctx)
+	(&weightManager{maps: t, endpoint: t.dependencies.Endpoint, options: t.options, summary: &t.ownership.loads}).startPolls(ctx)
 }
 
 func (t *term) hasEnded() bool { return t.queue.HasEnded() }
@@ -221,7 +221,7 @@ func (t *term) commitDraft(draft *clustermap.Draft) error {
 	t.published.Store(next)
 	t.counters.commitCount.Add(1)
 	t.committed.Broadcast()
-	t.announceMap(next)
+	t.announceMap(next, draft.ListOnlyAffectedOwners())
 	return nil
 }
 

@@ -73,6 +73,7 @@ func TestOwnerAdoptsAMoveBetweenOtherOwnersWhileNoWitnessAnswers(t *testing.T) {
 		}
 		f.startSerialCreates(f.listOwnedShards(observer)[0])
 		f.Sleep(time.Second)
+		movedShard := f.listOwnedShards(drained)[0]
 		f.drainNode(drained)
 		f.waitForCondition("no shard is being released", time.Second, func() bool {
 			return slices.ContainsFunc(f.maps.latest.Shards, func(shard clustermap.Shard) bool { return shard.Releasing })
@@ -82,7 +83,32 @@ func TestOwnerAdoptsAMoveBetweenOtherOwnersWhileNoWitnessAnswers(t *testing.T) {
 			f.Schedule(time.Second, f.DegradeLinks(stall))
 		}
 		f.waitUntilEmpty(drained, time.Second)
-		version := f.maps.latest.Version
+		version := f.maps.latest.Shards[movedShard].Epoch
 		f.waitForCondition("the observer lacks the map", 600*time.Millisecond, func() bool { return observer.metadata.Watcher.GetMap().Version >= version })
+	})
+}
+
+// A move has three maps: its request, the assignment and the finished open. Only the second concerns the other owners.
+func TestOtherOwnersReadOnlyTheAssignmentOfAMove(t *testing.T) {
+	runPlacementSeeds(t, newPlacementScenario(6, 2, 6), 3, func(f *placementFixture) {
+		drained := f.findMetadataNode(false)
+		shard := f.listOwnedShards(drained)[0]
+		f.drainNode(drained)
+		f.waitUntilEmpty(drained, time.Second)
+		f.Sleep(10 * time.Millisecond)
+		laggingCount := 0
+		for _, n := range f.listNodes(roleMetadata) {
+			known := n.metadata.Watcher.GetMap().Shards[shard]
+			require.Equal(t, f.maps.latest.Shards[shard].Owner, known.Owner, n.name)
+			if known != f.maps.latest.Shards[shard] {
+				require.NotEqual(t, known.Owner, n.metadata.Server.GetReport().Incarnation, n.name)
+				laggingCount++
+			}
+		}
+		require.Positive(t, laggingCount)
+		f.Sleep(f.scenario.Options.Watcher.PollInterval + 10*time.Millisecond)
+		for _, n := range f.listNodes(roleMetadata) {
+			require.Equal(t, f.maps.latest.Shards, n.metadata.Watcher.GetMap().Shards, n.name)
+		}
 	})
 }

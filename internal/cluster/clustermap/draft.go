@@ -42,6 +42,25 @@ func (d *Draft) IsChanged() bool {
 		!isSameList(d.Outcomes, base.Outcomes) || d.Backup != base.Backup
 }
 
+// ListOnlyAffectedOwners returns nil unless the draft's only changes are those of shards that keep their owner
+// and epoch, such as a requested release or a finished open. It then returns those owners, since no other process acts on such a change.
+func (d *Draft) ListOnlyAffectedOwners() (owners map[IncarnationID]bool) {
+	remainder := *d
+	remainder.Shards = d.base.Shards
+	if remainder.IsChanged() || d.ClusterTime != d.base.ClusterTime || len(d.Shards) != len(d.base.Shards) || isSameList(d.Shards, d.base.Shards) {
+		return nil
+	}
+	owners = map[IncarnationID]bool{}
+	for id, shard := range d.Shards {
+		if before := d.base.Shards[id]; before.Owner != shard.Owner || before.Epoch != shard.Epoch {
+			return nil
+		} else if before != shard {
+			owners[shard.Owner] = true
+		}
+	}
+	return owners
+}
+
 // SetDrained records or cancels an operator's drain of the servers named name. It outlasts their restarts.
 func (d *Draft) SetDrained(name string, drained bool) {
 	if drained {
