@@ -30,6 +30,43 @@ func TestBacklogOfReadsIsNotHedged(t *testing.T) {
 	})
 }
 
+func TestLongRoundTripLeavesTheHedgeBudgetToStalls(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		const getCount, roundTrip = 500, 6 * time.Millisecond
+		c.SetConditions(simulator.Conditions{MinLatency: roundTrip / 2, MaxLatency: roundTrip / 2})
+		hedgeCount := c.client.GetStatistics().HedgeCount
+		for range getCount {
+			requireAbsent(t, c.client, logPartition, "fence")
+		}
+		require.Less(t, c.client.GetStatistics().HedgeCount-hedgeCount, int64(getCount/50))
+		for _, node := range c.servers {
+			node.Process.Pause()
+			start := c.Now()
+			requireAbsent(t, c.client, logPartition, "fence")
+			require.Less(t, c.Now()-start, 3*roundTrip)
+			node.Process.Resume()
+			c.Sleep(2 * time.Second)
+		}
+	})
+}
+
+func TestIndexReadLeavesAStalledReplicaWithinMilliseconds(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		putKeys(t, c.client, indexPartition, "block")
+		for _, node := range c.servers {
+			c.Sleep(2 * time.Second)
+			node.Process.Pause()
+			start := c.Now()
+			_, _, err := c.client.Get(indexPartition, "block", backend.GetOptions{KnownToExist: true})
+			require.NoError(t, err)
+			require.Less(t, c.Now()-start, 12*time.Millisecond)
+			node.Process.Resume()
+		}
+	})
+}
+
 // countRequests counts, by destination, the requests of the client other than rpc's probes.
 func (c *testCluster) countRequests() map[string]int {
 	counts := map[string]int{}

@@ -12,7 +12,7 @@ const replyLifetime = time.Second
 
 // laneDelays holds the delays of the calls on one lane.
 type laneDelays struct {
-	// hedgeDelay is the wait before a call asks the replicas that it has skipped, if rpc's budget allows.
+	// hedgeDelay is the least wait before a call asks the replicas that it has skipped, if rpc's budget allows.
 	hedgeDelay time.Duration
 	// maxWriteLag is how far a replica may fall behind the other two before writes skip it. It gets those keys by anti-entropy.
 	maxWriteLag time.Duration
@@ -25,10 +25,16 @@ func getLaneDelays(lane rpc.Lane) laneDelays {
 	case rpc.LaneBackground:
 		return laneDelays{hedgeDelay: 250 * time.Millisecond, maxWriteLag: time.Second, rankStep: 20 * time.Millisecond}
 	case rpc.LaneData:
-		return laneDelays{hedgeDelay: 20 * time.Millisecond, rankStep: 2 * time.Millisecond}
+		return laneDelays{hedgeDelay: 8 * time.Millisecond, rankStep: 2 * time.Millisecond}
 	default:
 		return laneDelays{hedgeDelay: 4 * time.Millisecond, maxWriteLag: 100 * time.Millisecond}
 	}
+}
+
+// getHedgeDelay returns at least 5/4 of expectedLatency, which may be sched.Forever. Otherwise a round
+// trip above hedgeDelay would spend the whole budget of hedges on healthy replicas, and leave none for a stall.
+func (d laneDelays) getHedgeDelay(expectedLatency time.Duration) time.Duration {
+	return max(d.hedgeDelay, min(expectedLatency, maxCheckInterval)*5/4)
 }
 
 // backlog ranks one server by the calls of one lane, and costs no message. It affects only speed, so

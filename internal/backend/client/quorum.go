@@ -174,7 +174,7 @@ func (s *quorumState[Request, Reply]) sendInitialRequests(now time.Duration) tim
 	if count == backendrpc.ReplicaCount {
 		return maxCheckInterval
 	}
-	return delays.hedgeDelay
+	return delays.getHedgeDelay(ranks[positions[count-1]])
 }
 
 func (s *quorumState[Request, Reply]) sendRequest(position int, now time.Duration) {
