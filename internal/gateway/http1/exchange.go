@@ -10,6 +10,9 @@ import (
 	"tenure/internal/platform/eventloop"
 )
 
+// minSlowResponseTime is below the 40 ms of Linux's delayed ACK, since a request may have arrived some time before its loop saw it.
+const minSlowResponseTime = 30 * time.Millisecond
+
 // The methods in this file are for the Handler, in the order in which a request needs them.
 
 // GetPeer returns the client's end of c.
@@ -89,4 +92,12 @@ func (c *Connection) EndResponse(output *bufio.Writer) error {
 	output.Reset(nil)
 	writerPool.Put(output)
 	return err
+}
+
+// RecordResponseTime follows a response that took elapsed. After a slow one, the kernel would acknowledge
+// the next request at once, in a segment of its own. After a fast one it waits for the response by itself.
+func (c *Connection) RecordResponseTime(elapsed time.Duration) {
+	if elapsed+c.socket.GetInputDelay() >= minSlowResponseTime {
+		_ = c.socket.DelayAcknowledgements() // A failure costs only that segment.
+	}
 }

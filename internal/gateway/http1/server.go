@@ -61,6 +61,10 @@ type Server struct {
 
 // NewServer returns a Server that is ready for Serve. It charges unfinished handshakes and heads to memory.
 func NewServer(handler Handler, memory *admission.Budget, loops *eventloop.Pool, options Options, logger *slog.Logger) *Server {
+	if options.TLS != nil { // Each record is a write and a segment, and the first ones of a connection would hold only 1 to 4 KiB.
+		options.TLS = options.TLS.Clone()
+		options.TLS.DynamicRecordSizingDisabled = true
+	}
 	return &Server{handler: handler, memory: memory, loops: loops, options: options, logger: logger, handshakeTurn: sched.NewSemaphore(loops, 1)}
 }
 

@@ -59,6 +59,7 @@ func (r *request) finishAlone(result error) (keepsOpen bool, err error) {
 	if err = r.sendResponse(c, frame, timeout); err != nil {
 		return false, err
 	}
+	c.RecordResponseTime(r.finishedAt.Sub(r.startedAt))
 	return c.FinishRequest(&r.timer, frame.keepsAlive), nil
 }
 

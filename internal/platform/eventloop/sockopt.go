@@ -12,6 +12,11 @@ func (c *Connection) SetAcknowledgementTimeout(timeout time.Duration) error {
 	return os.NewSyscallError("setsockopt", unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds())))
 }
 
+// DelayAcknowledgements clears TCP_QUICKACK, until the kernel's timer next has to send an ACK. Only the connection's tasks may call it.
+func (c *Connection) DelayAcknowledgements() error {
+	return os.NewSyscallError("setsockopt", unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0))
+}
+
 // GetRetransmissionState returns the number of retransmission timeouts since the peer last acknowledged new data, and the
 // total that it has acknowledged. Any goroutine may call it, while it keeps one of the connection's tasks from returning.
 func (c *Connection) GetRetransmissionState() (timeoutCount int, acknowledgedBytes uint64, err error) {
