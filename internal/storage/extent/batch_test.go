@@ -59,10 +59,10 @@ func TestBusyClientLeavesAFailedVolumeAtOnce(t *testing.T) {
 		delayedCount := 0
 		runOpenLoad(c, 1000, time.Millisecond, func() {
 			startedAt := c.Now()
-			if c.Write(10); c.Now()-startedAt > 20*time.Millisecond {
+			if c.Write(10); c.Now()-startedAt > 8*time.Millisecond {
 				delayedCount++
 			}
-			require.Less(t, c.Now()-startedAt, 100*time.Millisecond)
+			require.Less(t, c.Now()-startedAt, 20*time.Millisecond)
 		})
 		require.Positive(t, delayedCount)
 		require.Less(t, delayedCount, 20)

@@ -31,6 +31,9 @@ const (
 	// A server lags if it takes overdueFactor times as long as the fastest replica, and minLag longer, for maxLagCount batches in sequence.
 	minLag      = 10 * time.Millisecond
 	maxLagCount = 3
+	// A batch that one replica has synced is hedged after lagHedgeFactor times the mean latency, but no sooner than minLag.
+	// That reply rules out the gateway as the cause. See journal/stalled-machines.md.
+	lagHedgeFactor = 2
 )
 
 // rank orders storage servers and volumes by preference. Lower is better.

@@ -68,6 +68,8 @@ type retryDecision struct {
 type retryPolicy struct {
 	// hedgeDelay is the age at which a working attempt gets a hedge. It may be sched.Forever.
 	hedgeDelay time.Duration
+	// lagHedgeDelay, unless it is 0, replaces hedgeDelay once another call of the attempt has succeeded.
+	lagHedgeDelay time.Duration
 	// stallDuration is the time without a success after which a server counts as stalled.
 	stallDuration time.Duration
 	// lossTimeout is the time without progress after which a call counts as lost. It is sched.Forever if the call's own timeout is no longer.
@@ -98,7 +100,7 @@ func (p retryPolicy) decideRetry(history attemptHistory, calls []callObservation
 		return retryDecision{} // Three slow volumes suggest that all are slow. Each further one may need new connections, so the waits double.
 	case worst == diagnosisStalled:
 		return retryDecision{isDue: true, worstRank: rankFallback, isFailover: true}
-	case age >= p.hedgeDelay:
+	case age >= p.hedgeDelay, fastCall != nil && p.lagHedgeDelay > 0 && age >= p.lagHedgeDelay:
 		return retryDecision{isDue: true, worstRank: rankHealthy, isHedge: true}
 	}
 	return retryDecision{}
@@ -125,6 +127,9 @@ func (p retryPolicy) diagnoseCall(observed, fastCall *callObservation, now time.
 
 // getCheckDelay returns how long a transfer whose latest attempt has age may wait for its next decision.
 func (p retryPolicy) getCheckDelay(age time.Duration) time.Duration {
+	if age < p.lagHedgeDelay {
+		return min(p.lagHedgeDelay-age, retryInterval)
+	}
 	if remaining := min(p.hedgeDelay, p.stallDuration) - age; remaining > 0 {
 		return min(remaining, retryInterval)
 	}

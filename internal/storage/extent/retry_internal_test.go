@@ -53,6 +53,11 @@ func TestRetryPolicy(t *testing.T) {
 	policy.hedgeDelay = 50 * millisecond
 	require.Equal(t, wait, policy.decideRetry(attemptHistory{count: 1}, []callObservation{sent}, 49*millisecond))
 	require.Equal(t, retryDecision{isDue: true, isHedge: true}, policy.decideRetry(attemptHistory{count: 1}, []callObservation{sent}, 50*millisecond))
+
+	policy.lagHedgeDelay = 10 * millisecond
+	require.Equal(t, wait, policy.decideRetry(attemptHistory{count: 1}, []callObservation{fast, sent}, 9*millisecond))
+	require.Equal(t, retryDecision{isDue: true, isHedge: true}, policy.decideRetry(attemptHistory{count: 1}, []callObservation{fast, sent}, 10*millisecond))
+	require.Equal(t, wait, policy.decideRetry(attemptHistory{count: 1}, []callObservation{sent, sent}, 49*millisecond), "the gateway may be the cause")
 }
 
 func TestDeadlineIsExtendedOnlyByProgressAndCountsNoTimeTwice(t *testing.T) {

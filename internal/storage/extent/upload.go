@@ -68,6 +68,7 @@ type appender struct {
 	congestion       congestionDetector
 	uploads          []*upload
 	lastStartTime    time.Duration
+	lastBatchTime    time.Duration
 	isMonitorRunning bool
 	statistics       Statistics
 }
@@ -98,6 +99,9 @@ func (a *appender) startUpload(u *upload, payloadBytes int) (usesPermits bool) {
 	u.deadline, u.history.firstAt = newProgressDeadline(now, a.options.OperationTimeout), now
 	a.mutex.Lock()
 	a.uploads, a.lastStartTime = append(a.uploads, u), now
+	if u.isBatch() {
+		a.lastBatchTime = now
+	}
 	a.statistics.WriteCount += uint64(u.bodyCount)
 	a.statistics.WriteBytes += uint64(payloadBytes)
 	if !a.isMonitorRunning {
@@ -176,11 +180,16 @@ func (a *appender) getRetryPolicy(u *upload) retryPolicy {
 	// A chunk gets no hedge, since a repeated one starts a new piece, which enlarges the index entry.
 	if u.isBatch() {
 		policy.hedgeDelay = latency.getOverdueDelay(minAppendHedgeDelay)
+		policy.lagHedgeDelay = a.getLagHedgeDelay()
 	}
 	if u.isLarge {
 		policy.lossTimeout = halfTimeout
 	}
 	return policy
+}
+
+func (a *appender) getLagHedgeDelay() time.Duration {
+	return max(lagHedgeFactor*a.latency.getMean(), minLag)
 }
 
 // finishUpload requires a.mutex, and returns a function to be called without it.
@@ -199,7 +208,7 @@ func (a *appender) finishUpload(u *upload, address record.Address, err error) fu
 // runMonitor drives the retries that no reply triggers. One polling task costs less than a timer for each append.
 // It runs on an event loop, so after a pause of this process it sees the replies that arrived meanwhile.
 func (a *appender) runMonitor() {
-	for timer, delay := a.runtime.NewSignal(), retryInterval; ; {
+	for timer, delay := a.runtime.NewSignal(), minLag; ; {
 		timer.Wait(delay)
 		var actions []func()
 		a.mutex.Lock()
@@ -209,7 +218,9 @@ func (a *appender) runMonitor() {
 			a.mutex.Unlock()
 			return
 		}
-		delay = retryInterval
+		if delay = retryInterval; now-a.lastBatchTime <= monitorLinger { // A batch that starts during the wait must not miss its hedge.
+			delay = min(delay, a.getLagHedgeDelay())
+		}
 		for _, u := range slices.Clone(a.uploads) {
 			if action := a.checkUpload(u, now); action != nil {
 				actions = append(actions, action)
@@ -257,6 +268,9 @@ func (a *appender) retryIfDue(u *upload, now time.Duration) func() {
 	if !decision.isDue {
 		return nil
 	}
+	if decision.isHedge {
+		u.latestAppend.avoidLaggingServers(now)
+	}
 	if decision.isHedge || decision.isFailover {
 		a.placer.updateTargets()
 		// A failover without a volume still asks for a newer map.
@@ -266,4 +280,17 @@ func (a *appender) retryIfDue(u *upload, now time.Duration) func() {
 	}
 	started := a.prepareAttempt(u, decision.worstRank, now)
 	return func() { a.sendAttempt(started) }
+}
+
+// avoidLaggingServers keeps the hedge and the next batches off the servers that another replica
+// of p has overtaken, until their calls would be overdue. It requires appender.mutex.
+func (p *appendAttempt) avoidLaggingServers(now time.Duration) {
+	if p.getMinLatency() == sched.Forever {
+		return
+	}
+	for index := range p.calls {
+		if p.calls[index].isPending() {
+			p.calls[index].server.markSlowUntil(now + minAppendHedgeDelay)
+		}
+	}
 }
