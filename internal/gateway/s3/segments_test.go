@@ -21,7 +21,9 @@ func (f *fixture) countSegments(socket, connection net.Conn, request string) (da
 	raw, err := socket.(*net.TCPConn).SyscallConn()
 	require.NoError(f.t, err)
 	getInfo := func() (info *unix.TCPInfo) {
-		require.NoError(f.t, raw.Control(func(descriptor uintptr) { info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO) }))
+		require.NoError(f.t, raw.Control(func(descriptor uintptr) {
+			info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		}))
 		require.NoError(f.t, err)
 		return info
 	}
