@@ -10,6 +10,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata"
 	"tenure/internal/object"
+	"tenure/internal/simulation/simulator"
 )
 
 // newScanResults returns, for each shard, the result of a scan of all volumes that begins now. No piece is relocated.
@@ -72,8 +73,8 @@ func TestPointerThatFollowsTheScanOfAConversionStaysCounted(t *testing.T) {
 	runConversionTest(t, 4, func(f *conversionFixture) {
 		f.setCopies(mainBucket, 3)
 		f.Sleep(2 * time.Second)
-		for _, n := range f.servers {
-			n.diskDelay = 300 * time.Millisecond
+		for _, n := range f.servers { // With equal delays, no hedge moves the body to a volume of the new copy count.
+			f.DegradeLinks(simulator.Degradation{Source: f.listNodes(roleGateway)[0].name, Destination: n.name, Delay: 300 * time.Millisecond})
 		}
 		var results []metadata.Evacuation
 		f.Go(func() {
