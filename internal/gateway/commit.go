@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -12,7 +11,6 @@ import (
 	"tenure/internal/object"
 	"tenure/internal/object/pipeline"
 	"tenure/internal/platform/flow"
-	"tenure/internal/platform/sched"
 )
 
 const (
@@ -32,6 +30,8 @@ type pendingWrite struct {
 	reply   metadatarpc.Reply
 	// deletedBuckets lists the earlier IDs of name.Bucket in which an attempt of this request may have been decided.
 	deletedBuckets []clustermap.BucketID
+	// predecessors is the Predecessors of the bucket when a put began, in which its key may have had its ETag (R28).
+	predecessors []clustermap.BucketID
 	// includesFormat1 is set if a gateway of format 1 may have sent an earlier attempt.
 	includesFormat1 bool
 	// format1 is then set if format 1, which normalized no parameter, gave the request other fingerprints than formats 2 and 3.
@@ -127,6 +127,9 @@ func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operatio
 	} else if write.request.Bucket = bucket.ID; write.mayBeRetry {
 		write.deletedBuckets = bucket.Predecessors
 	}
+	if bucket != nil && operation == metadatarpc.OperationPut {
+		write.predecessors = bucket.Predecessors
+	}
 	if write.mayBeRetry && g.mayHoldFormat1Outcome(current, bucket, write.Stamp) {
 		g.includeFormat1(write, input, scope)
 	}
@@ -140,7 +143,8 @@ func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operatio
 func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int64) error {
 	write.request.Permit, write.permit = &write.permit, flow.Permit{
 		Destination: (*writeDestination)(g.admission.findShard(write.request.Bucket, write.name.Key)),
-		Tenant:      flow.Tenant{AccessKey: write.AccessKeyID, Bucket: write.name.Bucket}, Cost: computeBodyCost(bodyBytes) + len(write.deletedBuckets),
+		Tenant:      flow.Tenant{AccessKey: write.AccessKeyID, Bucket: write.name.Bucket},
+		Cost:        computeBodyCost(bodyBytes) + max(len(write.deletedBuckets), len(write.predecessors)),
 	}
 	if write.isRefused() { // Otherwise a sender could take a share for each name that it invents.
 		write.permit.Tenant.Bucket = ""
@@ -289,44 +293,6 @@ func (g *Gateway) rebindWrite(write *pendingWrite, bucket clustermap.BucketID) {
 	ids = slices.DeleteFunc(ids, func(id clustermap.BucketID) bool { return id == clustermap.NoBucket || id == bucket })
 	slices.Sort(ids)
 	write.deletedBuckets, write.request.Bucket = slices.Compact(ids), bucket
-}
-
-// findEarlierOutcome returns nil if none of write.deletedBuckets holds an outcome of write.
-// A deleted bucket accepts no decision, and neither does a placeholder with a successor, so that answer stays true.
-func (g *Gateway) findEarlierOutcome(write *pendingWrite, deadline time.Duration) (*metadatarpc.Reply, error) {
-	// For an older request, the map may have dropped a bucket that belongs in the list. An owner's map can be older than this one.
-	if g.watcher.GetMap().IsStampExpired(write.Stamp) {
-		return nil, metadatarpc.StatusStampExpired.GetError()
-	}
-	if len(write.deletedBuckets) == 0 {
-		return nil, nil
-	} else if write.mustNotWait {
-		return nil, errMustWait
-	}
-	query := metadatarpc.Write{Operation: metadatarpc.OperationFindOutcome, Stamp: write.Stamp, Format3Fingerprint: write.Format3Fingerprint, Details: write.Details}
-	query.Object.Creator = write.Object.Creator
-	// The write's permit is that of another owner, whose gate it must not fill. The queries run in parallel, so only one may touch it.
-	template := metadatarpc.Request{Key: write.name.Key, Write: &query, HandleHold: sync.OnceFunc(write.request.Permit.Suspend)}
-	buckets, err := g.omitBucketsWithoutOutcome(write.deletedBuckets, template, deadline)
-	if err != nil {
-		return nil, err
-	}
-	replies := make([]*metadatarpc.Reply, len(buckets))
-	err = sched.RunParallel(g.endpoint.Runtime, len(replies), outcomeQueryConcurrency, func(index int) (err error) {
-		request := template
-		request.Bucket = buckets[index]
-		replies[index], err = g.router.Call(g.watcher.GetMap().GetShardID(request.Bucket, request.Key), &request, deadline)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	for _, reply := range replies {
-		if reply.Status != metadatarpc.StatusUndecided {
-			return reply, nil
-		}
-	}
-	return nil, nil
 }
 
 // movePieces uploads the body again from its first copy, since the client's stream is consumed (R19).

@@ -2,12 +2,78 @@ package gateway
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/object"
 	"tenure/internal/platform/sched"
 )
+
+// findEarlierOutcome returns nil if none of write.deletedBuckets holds an outcome of write. It then sets the ETagSearch of a put that needs one.
+// A deleted bucket accepts no decision, and neither does a placeholder with a successor, so that answer stays true.
+func (g *Gateway) findEarlierOutcome(write *pendingWrite, deadline time.Duration) (*metadatarpc.Reply, error) {
+	// For an older request, the map may have dropped a bucket that belongs in the list. An owner's map can be older than this one.
+	if g.watcher.GetMap().IsStampExpired(write.Stamp) {
+		return nil, metadatarpc.StatusStampExpired.GetError()
+	}
+	buckets := write.deletedBuckets
+	searchesETag := len(buckets)+len(write.predecessors) > 0 && g.needsETagSearch(write)
+	if searchesETag && len(buckets) == 0 {
+		buckets = write.predecessors
+	}
+	if len(buckets) == 0 {
+		return nil, nil
+	} else if write.mustNotWait {
+		return nil, errMustWait
+	}
+	// The write's permit is that of another owner, whose gate it must not fill. The queries run in parallel, so only one may touch it.
+	template := metadatarpc.Request{Key: write.name.Key, Write: newPredecessorQuery(write, searchesETag), HandleHold: sync.OnceFunc(write.request.Permit.Suspend)}
+	buckets, err := g.omitBucketsWithoutOutcome(buckets, template, deadline)
+	if err != nil {
+		return nil, err
+	}
+	replies := make([]*metadatarpc.Reply, len(buckets))
+	err = sched.RunParallel(g.endpoint.Runtime, len(replies), outcomeQueryConcurrency, func(index int) (err error) {
+		request := template
+		request.Bucket = buckets[index]
+		replies[index], err = g.router.Call(g.watcher.GetMap().GetShardID(request.Bucket, request.Key), &request, deadline)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	search := metadatarpc.ETagSearchAbsent
+	for _, reply := range replies {
+		if reply.Status == metadatarpc.StatusETagRepeated {
+			search = metadatarpc.ETagSearchRepeated
+		} else if reply.Status != metadatarpc.StatusUndecided {
+			return reply, nil
+		}
+	}
+	if searchesETag {
+		write.Details.ETagSearch = search
+	}
+	return nil, nil
+}
+
+// needsETagSearch reports whether an ETag of its key in a deleted bucket can change the ETag of write (R28).
+func (g *Gateway) needsETagSearch(write *pendingWrite) bool {
+	return write.Operation == metadatarpc.OperationPut && (write.Conditions.NamesETag() || write.Object.ContentDigest.IsKnown()) &&
+		g.endpoint.GetClusterVersion().IsActive(object.DigestVersion)
+}
+
+// newPredecessorQuery returns the query for the outcome of write and, if searchesETag is set, for its ETag.
+func newPredecessorQuery(write *pendingWrite, searchesETag bool) *metadatarpc.Write {
+	query := &metadatarpc.Write{Operation: metadatarpc.OperationFindOutcome, Stamp: write.Stamp, Format3Fingerprint: write.Format3Fingerprint, Details: write.Details}
+	if query.Object.Creator = write.Object.Creator; searchesETag {
+		query.Conditions, query.Object.ETag, query.Object.ContentDigest = write.Conditions, write.Object.ETag, write.Object.ContentDigest
+		query.Details = new(*write.ensureDetails())
+		query.Details.ETagSearch = metadatarpc.ETagSearchRequested
+	}
+	return query
+}
 
 // omitBucketsWithoutOutcome sends query to each owner once for all of its buckets. It returns
 // the buckets that must be asked one by one, since they may hold an outcome or their shard is moving.

@@ -44,7 +44,7 @@ func (w *clientWrite) stampVersion(version *object.Object) {
 
 // selectETag returns the tag of a new version: that of content, unless it could revive a stale If-Match (R28).
 func (w *clientWrite) selectETag(content *object.Object) (object.ETag, error) {
-	isRepeated := w.isReplace() && !w.hasCompleteETagHistory()
+	isRepeated := w.getETagSearch() == metadatarpc.ETagSearchRepeated || w.isReplace() && !w.hasCompleteETagHistory()
 	if !isRepeated {
 		var err error
 		if isRepeated, err = w.repeatsETag(w.bucket.ID, content); !isRepeated {
@@ -63,10 +63,21 @@ func (w *clientWrite) isReplace() bool {
 	return w.Operation == metadatarpc.OperationPatch || w.Conditions.NamesETag() || w.uploadConditions.NamesETag()
 }
 
-// hasCompleteETagHistory reports whether each ETag that the key has lost within the outcomes' retention is recorded.
+// hasCompleteETagHistory reports whether each ETag that the key has lost within the outcomes' retention is recorded, and is searched.
+// The gateway searches deleted buckets only for a put, since it does not know the ETag of a patch or a completion.
 func (w *clientWrite) hasCompleteETagHistory() bool {
+	if len(w.bucket.Predecessors) > 0 && w.getETagSearch() == 0 && w.shard.owner.Endpoint.GetClusterVersion().IsActive(object.DigestVersion) {
+		return false
+	}
 	options, historyStart := &w.shard.owner.options, w.bucket.ETagHistoryStart
 	return historyStart != 0 && w.clusterMap.ClusterTime >= historyStart.Add(options.RetryWindow+options.RequestAgeLimit)
+}
+
+func (w *clientWrite) getETagSearch() metadatarpc.ETagSearch {
+	if w.Details == nil {
+		return 0
+	}
+	return w.Details.ETagSearch
 }
 
 // repeatsETag reports whether the tag of content is the key's current or a recorded one in bucket, and the write is a replace or has other bytes.

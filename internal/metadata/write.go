@@ -18,6 +18,8 @@ type clientWrite struct {
 	bucket        *clustermap.Bucket
 	key           string
 	authorization clustermap.Authorization
+	// requestedBucket is the ID in the request. For a query it may be that of a deleted bucket, and bucket is then nil.
+	requestedBucket clustermap.BucketID
 	// current is the key's version before the write, or nil.
 	current *object.Object
 	// uploadConditions is set while a completion is decided.
@@ -91,7 +93,8 @@ func decideWrite(t *transaction, request *metadatarpc.Request) (metadatarpc.Outc
 // beginDecision loads the key's current version. It returns StatusUndecided if request
 // must be decided now, and otherwise its answer or an error.
 func (w *clientWrite) beginDecision(t *transaction, request *metadatarpc.Request) (metadatarpc.Outcome, error) {
-	*w = clientWrite{transaction: t, Write: request.Write, bucket: findServableBucket(t.clusterMap, request.Bucket), key: request.Key, authorization: request.Authorization}
+	*w = clientWrite{transaction: t, Write: request.Write, requestedBucket: request.Bucket, key: request.Key, authorization: request.Authorization}
+	w.bucket = findServableBucket(t.clusterMap, request.Bucket)
 	if w.bucket == nil && needsBucket(t.clusterMap, request) || needsNewerMap(t.clusterMap, request) {
 		return metadatarpc.Outcome{Status: metadatarpc.StatusBucketUnavailable}, nil
 	}
@@ -291,6 +294,11 @@ func (w *clientWrite) decideRecordStatus() (metadatarpc.Outcome, error) {
 	return w.recordStatus(w.Details.Status), nil
 }
 
-func (*clientWrite) decideFindOutcome() (metadatarpc.Outcome, error) {
+func (w *clientWrite) decideFindOutcome() (metadatarpc.Outcome, error) {
+	if w.getETagSearch() == metadatarpc.ETagSearchRequested {
+		if isRepeated, err := w.repeatsETag(w.requestedBucket, &w.Object); isRepeated || err != nil {
+			return metadatarpc.Outcome{Status: metadatarpc.StatusETagRepeated}, err
+		}
+	}
 	return metadatarpc.Outcome{Status: metadatarpc.StatusUndecided}, nil
 }

@@ -6,7 +6,7 @@ import (
 	"tenure/internal/platform/clusterversion"
 )
 
-// DigestVersion is the cluster version from which versions, parts and displaced ETags have a ContentDigest.
+// DigestVersion is the cluster version from which versions, parts and displaced ETags have a ContentDigest, and deleted buckets are searched for ETags.
 const DigestVersion clusterversion.Version = 13
 
 // TruncateSHA256 returns the ContentDigest of a body with that SHA-256.

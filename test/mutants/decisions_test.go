@@ -16,6 +16,10 @@ func init() {
 			setTest(gatewayPackage, "TestStaleIfMatchFailsAgainstOtherBytesWithTheSameMD5"),
 		newMutant(28, "a displaced ETag has no digest", "metadata/version.go", "if version.ContentDigest.IsKnown() {", "if false {").
 			setTest(gatewayPackage, "TestStaleIfMatchFailsAgainstOtherBytesWithTheSameMD5"),
+		newMutant(28, "a put ignores the ETags of a deleted bucket", "gateway/predecessors.go", "search = metadatarpc.ETagSearchRepeated", "_ = reply").
+			setTest(gatewayPackage, "TestReplaceRepeatsNoRecentETagOfADeletedBucket"),
+		newMutant(28, "a patch ignores the ETags of a deleted bucket", "metadata/version.go", "len(w.bucket.Predecessors) > 0 &&", "false &&").
+			setTest(gatewayPackage, "TestPatchAndCompletionRepeatNoRecentETagOfADeletedBucket"),
 		newMutant(28, "a copy onto itself commits against any version", "metadata/write.go", "metadatarpc.GetVersionID(w.current) != w.Details.SourceVersion", "false").
 			setTest(gatewayPackage, "TestCopyOntoItselfNeverUndoesAWrite"),
 	)

@@ -11,7 +11,7 @@ func init() {
 		newMutant(16, "a full poll counts as complete", "platform/eventloop/loop.go", "len(events) < maxEventsPerPoll", "true").setTest(eventLoopPackage, pauseTest),
 		newMutant(16, "a deleted bucket's ID ends before its outcomes", "cluster/clustermap/buckethistory.go", "return m.RequestAgeLimit", "return 0").
 			setTest(gatewayPackage, slowPutTest),
-		newMutant(16, "a gateway trusts its list of deleted buckets for a request of any age", "gateway/commit.go", "g.watcher.GetMap().IsStampExpired(write.Stamp)", "false").
+		newMutant(16, "a gateway trusts its list of deleted buckets for a request of any age", "gateway/predecessors.go", "g.watcher.GetMap().IsStampExpired(write.Stamp)", "false").
 			setTest(gatewayPackage, slowPutTest),
 		newMutant(28, "a copy onto itself takes the MD5 as its ETag", "metadata/write.go", "w.Object.Parts = w.current.ETag, w.current.ContentDigest, nil", "w.Object.Parts = w.Object.ETag, w.Object.ContentDigest, nil").
 			setTest(gatewayPackage, "TestDecisions"),

@@ -199,7 +199,19 @@ type WriteDetails struct {
 	ComparedParts [32]byte
 	// CheckedParts is that of the parts from which Object.ContentCheck was computed.
 	CheckedParts [32]byte
+	// ETagSearch is the state of the search for Object.ETag in the deleted buckets of the same name (R28).
+	ETagSearch ETagSearch `since:"13"`
 }
+
+// ETagSearch says whether a put would repeat an ETag of its key in a deleted bucket. Zero means that the gateway has not searched.
+type ETagSearch uint8
+
+// The values of ETagSearch.
+const (
+	ETagSearchRequested ETagSearch = iota + 1 // Since version 13. An OperationFindOutcome may be answered by StatusETagRepeated.
+	ETagSearchAbsent                          // Since version 13.
+	ETagSearchRepeated                        // Since version 13.
+)
 
 // VersionID distinguishes a version from the other versions of its key. A relocation keeps it.
 type VersionID struct {

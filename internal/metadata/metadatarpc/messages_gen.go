@@ -221,6 +221,34 @@ func (z *BatchReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ETagSearch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ETagSearch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ETagSearch(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ETagSearch) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -2592,8 +2620,8 @@ func (z *Write) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendString(o, z.UploadID)
 	o = msgp.AppendInt32(o, z.PartNumber)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
@@ -2654,6 +2682,7 @@ func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.CRCs)
 	o = msgp.AppendBytes(o, (z.ComparedParts)[:])
 	o = msgp.AppendBytes(o, (z.CheckedParts)[:])
+	o = msgp.AppendUint8(o, uint8(z.ETagSearch))
 	return
 }
 
@@ -2923,6 +2952,18 @@ func (z *WriteDetails) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0008 uint8
+			zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ETagSearch")
+				return
+			}
+			z.ETagSearch = ETagSearch(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2941,6 +2982,6 @@ func (z *WriteDetails) Msgsize() (s int) {
 	for za0001 := range z.Parts {
 		s += z.Parts[za0001].Msgsize()
 	}
-	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize() + msgp.BytesPrefixSize + len(z.Patch) + 1 + z.ComparedVersion.Creator.Msgsize() + z.ComparedVersion.ETag.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.SourceBucket) + msgp.StringPrefixSize + len(z.SourceKey) + z.SourceAuthorization.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.CRCs) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize() + msgp.BytesPrefixSize + len(z.Patch) + 1 + z.ComparedVersion.Creator.Msgsize() + z.ComparedVersion.ETag.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.SourceBucket) + msgp.StringPrefixSize + len(z.SourceKey) + z.SourceAuthorization.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.CRCs) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint8Size
 	return
 }

@@ -74,6 +74,8 @@ const (
 	StatusNeedsContentCheck
 	// StatusDeferred means that the request would delay the reply to its Batch. It may still be decided. The sender repeats it at once with Execute.
 	StatusDeferred
+	// StatusETagRepeated is StatusUndecided for a put that must not get its ETag, which its key had in that bucket (R28). Since version 13.
+	StatusETagRepeated
 )
 
 var refusalErrors = [...]error{
