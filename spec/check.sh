@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check.sh [quick|full] [content|copies|corruption|cut|identical|log|map|move|pipeline|plan|prune|publication|quorum|reserve|retention|role|rollback|roster|shard|version|witness]...   (default: quick, all models)
+# Usage: check.sh [quick|full] [catchup|content|copies|corruption|cut|identical|log|map|move|pipeline|plan|prune|publication|quorum|reserve|retention|role|rollback|roster|shard|version|witness]...   (default: quick, all models)
 #
 # quick checks small bounds in under two minutes; full adds the large bounds.
 # Prints one line per case. Exits with 1 if any result differs from the expected
@@ -55,6 +55,12 @@ check_case() {
 
 check_large_case() {
 	[[ $scope == quick ]] || check_case "$@"
+}
+
+check_catchup() {
+	check_case catchup pass
+	check_case catchup keeps_acknowledged_value MUTANT_KEEP_BOOT
+	check_case catchup keeps_acknowledged_value MUTANT_SUPERSEDE_EARLY
 }
 
 check_content() {
@@ -324,12 +330,12 @@ check_witness() {
 	check_case witness restored_batches PROBE_SURVIVAL BATCH_COUNT=1
 }
 
-(($# > 0)) || set -- content copies corruption cut identical log map move pipeline plan prune publication quorum reserve retention role rollback roster shard version witness
+(($# > 0)) || set -- catchup content copies corruption cut identical log map move pipeline plan prune publication quorum reserve retention role rollback roster shard version witness
 for model in "$@"; do
 	case $model in
-	content | copies | corruption | cut | identical | log | map | move | pipeline | plan | prune | publication | quorum | reserve | retention | role | rollback | roster | shard | version | witness) "check_$model" ;;
+	catchup | content | copies | corruption | cut | identical | log | map | move | pipeline | plan | prune | publication | quorum | reserve | retention | role | rollback | roster | shard | version | witness) "check_$model" ;;
 	*)
-		echo "unknown model '$model': expected content, copies, corruption, cut, identical, log, map, move, pipeline, plan, prune, publication, quorum, reserve, retention, role, rollback, roster, shard, version or witness" >&2
+		echo "unknown model '$model': expected catchup, content, copies, corruption, cut, identical, log, map, move, pipeline, plan, prune, publication, quorum, reserve, retention, role, rollback, roster, shard, version or witness" >&2
 		exit 2
 		;;
 	esac

@@ -1,7 +1,6 @@
 package backend_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/platform/knownissue"
 )
 
 // ownRecordPrefix starts the stored keys that only one server has.
@@ -158,7 +156,6 @@ func TestCorruptValueStaysAfterAnOperatorHasExcludedItsServer(t *testing.T) {
 // The client accepts server 1 for the lineage that it is still merging from server 0, whose disk is then emptied.
 func TestSnapshotIsRefusedIfItsCatchUpLosesTheOnlyCopy(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		snapshots, heal := c.cloneDisks(1), c.isolateServer(2)
 		putKeys(t, c.client, logPartition, "key")
@@ -166,15 +163,16 @@ func TestSnapshotIsRefusedIfItsCatchUpLosesTheOnlyCopy(t *testing.T) {
 		heal()
 		c.servers[0].disk.CorruptValues(backend.ClassLog)
 		c.restartAllWithDisks(snapshots)
-		c.requireCorruptKeyStays(logPartition)
+		c.Sleep(500 * time.Millisecond)
+		heal = c.isolateServer(2) // The same two servers form the next quorum.
 		putKeys(t, c.client, backend.Partition{Class: backend.ClassIndex, Name: "partition"}, "later")
+		heal()
+		c.requireCorruptKeyStays(logPartition)
 		c.restartServer(0, localstore.NewMemoryDisk())
 		c.Sleep(10 * time.Second)
-		if _, isFound, err := c.client.Get(logPartition, "key", backend.GetOptions{}); err == nil && !isFound {
-			violation = errors.New("the acknowledged key is absent")
-		}
+		_, isFound, err := c.client.Get(logPartition, "key", backend.GetOptions{})
+		require.ErrorIs(t, err, client.ErrRolledBack, "is_found=%t", isFound)
 	})
-	knownissue.Check(t, 1465, violation)
 }
 
 func TestCorruptValueOfAFailedPutIsRemovedAfterACover(t *testing.T) {

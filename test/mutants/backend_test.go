@@ -46,6 +46,10 @@ func init() {
 		"backend/replication/corruption.go", "= loaded.CommitCounts[class]", "= 0"))
 	register("TestCorruptValueStaysAfterAnOperatorHasExcludedItsServer", newMutant(2, "the cover of a later boot proves that a corrupt key may be absent",
 		"backend/replication/corruption.go", "CoveredBootIDs[r.position] != loaded.BootID", "CoveredBootIDs[r.position] < loaded.BootID"))
+	register("TestSnapshotIsRefusedIfItsCatchUpLosesTheOnlyCopy", newMutant(32, "boots that are catching up supersede an observation",
+		"backend/backendrpc/lineage.go", "hasLaterBoots && !o.IsProvisional", "hasLaterBoots"))
+	register("TestSnapshotIsRefusedIfItsCatchUpLosesTheOnlyCopy", newMutant(32, "a boot continues its catch-up with a smaller lineage",
+		recovery, "offered != nil && ", "false && "))
 
 	register("TestSwitchStopsTheSourcesBeforeTheTargetsServe", newMutant(26, "a target serves before its import", admission,
 		"if slot.Phase != backendrpc.PhaseSwitching ||", "if true ||"))

@@ -92,6 +92,16 @@ func (l *Lineage) IncludesBoot(position int, boot BootProgress) bool {
 	return isFound && l.Boots[position][index].CommitCounts.Includes(boot.CommitCounts) || !isFound && index == 0 && len(l.Boots[position]) == MaxLineageBoots
 }
 
+// IncludesLineage reports whether the disk holds every boot of other.
+func (l *Lineage) IncludesLineage(other *Lineage) bool {
+	for position, boots := range other.Boots {
+		if slices.ContainsFunc(boots, func(boot BootProgress) bool { return !l.IncludesBoot(position, boot) }) {
+			return false
+		}
+	}
+	return true
+}
+
 // Includes reports whether the disk holds the writes of observation. Each of the two boots had all of them, so one suffices.
 func (l *Lineage) Includes(observation *Observation) bool {
 	for position, bootID := range observation.BootIDs {
@@ -136,7 +146,7 @@ func (o *Observation) supersedesObservation(earlier *Observation) bool {
 	}
 	left, right := (o.OmittedPosition+1)%ReplicaCount, (o.OmittedPosition+2)%ReplicaCount
 	hasLaterBoots := !o.HasSameBoots(earlier.BootIDs) && o.BootIDs[left] >= earlier.BootIDs[left] && o.BootIDs[right] >= earlier.BootIDs[right]
-	return hasLaterBoots || o.FirstEpoch > earlier.Epoch
+	return hasLaterBoots && !o.IsProvisional || o.FirstEpoch > earlier.Epoch
 }
 
 // Merge makes o stand for other too. If no single Observation can, it returns false and leaves o unchanged.
@@ -152,6 +162,7 @@ func (o *Observation) Merge(other *Observation) bool {
 		return o.supersedesObservation(other)
 	}
 	o.LossCount, o.Epoch, o.FirstEpoch = max(o.LossCount, other.LossCount), max(o.Epoch, other.Epoch), max(o.FirstEpoch, other.FirstEpoch)
+	o.IsProvisional = o.IsProvisional && other.IsProvisional
 	for position := range ReplicaCount {
 		o.BootIDs[position] = max(o.BootIDs[position], other.BootIDs[position])
 		o.CommitCounts[position] = o.CommitCounts[position].Merge(other.CommitCounts[position])

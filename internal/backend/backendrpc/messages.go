@@ -32,6 +32,8 @@ type Progress struct {
 	// LossCount is that of the replica's Lineage.
 	LossCount    uint64
 	CommitCounts CommitCounts
+	// IsCatchingUp means that some groups of the replica set have yet to merge what the boot's Lineage claims.
+	IsCatchingUp bool `since:"13"`
 }
 
 // BootProgress names what one boot of a replica held when its disk had CommitCounts.
@@ -70,6 +72,8 @@ type Observation struct {
 	Epoch uint64
 	// FirstEpoch is the lowest of the slots that Set had then, so an Observation with a lower Epoch is earlier. It is 0 in format 4.
 	FirstEpoch uint64
+	// IsProvisional means that every quorum had a reply with Progress.IsCatchingUp. So these boots may lack the writes of earlier ones.
+	IsProvisional bool `msg:",omitempty" since:"13"`
 }
 
 // LineageRequest asks the boot that Route names, or any boot if its BootID is 0.

@@ -1427,13 +1427,14 @@ func (z *GetReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Stamp.Version)
 	o = msgp.AppendUint64(o, z.Stamp.Checksum)
 	o = msgp.AppendBool(o, z.Stamp.Deleted)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Progress.LossCount)
 	o = msgp.AppendArrayHeader(o, uint32(ClassCount))
 	for za0002 := range z.Progress.CommitCounts {
 		o = msgp.AppendUint64(o, z.Progress.CommitCounts[za0002])
 	}
+	o = msgp.AppendBool(o, z.Progress.IsCatchingUp)
 	return
 }
 
@@ -1543,6 +1544,14 @@ func (z *GetReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0004--; zb0004 == 0 {
 				break
 			}
+			z.Progress.IsCatchingUp, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", "IsCatchingUp")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
 			for ; zb0004 > 0; zb0004-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -1568,7 +1577,7 @@ func (z *GetReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GetReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (ClassCount * (msgp.Uint64Size))
+	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (ClassCount * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 
@@ -3030,12 +3039,10 @@ func (z *ListReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Truncated)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Progress.LossCount)
-	o = msgp.AppendArrayHeader(o, uint32(ClassCount))
-	for za0003 := range z.Progress.CommitCounts {
-		o = msgp.AppendUint64(o, z.Progress.CommitCounts[za0003])
+	o, err = z.Progress.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Progress")
+		return
 	}
 	return
 }
@@ -3102,48 +3109,10 @@ func (z *ListReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Progress.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Progress")
 			return
-		}
-		for zb0004 > 0 {
-			z.Progress.LossCount, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Progress", "LossCount")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Progress", "CommitCounts")
-				return
-			}
-			if zb0005 != uint32(ClassCount) {
-				err = msgp.ArrayError{Wanted: uint32(ClassCount), Got: zb0005}
-				return
-			}
-			for za0003 := range z.Progress.CommitCounts {
-				z.Progress.CommitCounts[za0003], bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Progress", "CommitCounts", za0003)
-					return
-				}
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			for ; zb0004 > 0; zb0004-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -3166,7 +3135,7 @@ func (z *ListReply) Msgsize() (s int) {
 	for za0002 := range z.Entries {
 		s += z.Entries[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (ClassCount * (msgp.Uint64Size))
+	s += msgp.BoolSize + z.Progress.Msgsize()
 	return
 }
 
@@ -3463,40 +3432,58 @@ func (z *Membership) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
-	// string "Set"
-	o = append(o, 0x87, 0xa3, 0x53, 0x65, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
-	for za0001 := range z.Set {
-		o = msgp.AppendInt(o, z.Set[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	if z.IsProvisional == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
-	// string "OmittedPosition"
-	o = append(o, 0xaf, 0x4f, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendInt(o, z.OmittedPosition)
-	// string "BootIDs"
-	o = append(o, 0xa7, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
-	for za0002 := range z.BootIDs {
-		o = msgp.AppendUint64(o, z.BootIDs[za0002])
-	}
-	// string "CommitCounts"
-	o = append(o, 0xac, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
-	for za0003 := range z.CommitCounts {
-		o = msgp.AppendArrayHeader(o, uint32(ClassCount))
-		for za0004 := range z.CommitCounts[za0003] {
-			o = msgp.AppendUint64(o, z.CommitCounts[za0003][za0004])
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Set"
+		o = append(o, 0xa3, 0x53, 0x65, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+		for za0001 := range z.Set {
+			o = msgp.AppendInt(o, z.Set[za0001])
+		}
+		// string "OmittedPosition"
+		o = append(o, 0xaf, 0x4f, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendInt(o, z.OmittedPosition)
+		// string "BootIDs"
+		o = append(o, 0xa7, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+		for za0002 := range z.BootIDs {
+			o = msgp.AppendUint64(o, z.BootIDs[za0002])
+		}
+		// string "CommitCounts"
+		o = append(o, 0xac, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+		for za0003 := range z.CommitCounts {
+			o = msgp.AppendArrayHeader(o, uint32(ClassCount))
+			for za0004 := range z.CommitCounts[za0003] {
+				o = msgp.AppendUint64(o, z.CommitCounts[za0003][za0004])
+			}
+		}
+		// string "LossCount"
+		o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendUint64(o, z.LossCount)
+		// string "Epoch"
+		o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+		o = msgp.AppendUint64(o, z.Epoch)
+		// string "FirstEpoch"
+		o = append(o, 0xaa, 0x46, 0x69, 0x72, 0x73, 0x74, 0x45, 0x70, 0x6f, 0x63, 0x68)
+		o = msgp.AppendUint64(o, z.FirstEpoch)
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "IsProvisional"
+			o = append(o, 0xad, 0x49, 0x73, 0x50, 0x72, 0x6f, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e, 0x61, 0x6c)
+			o = msgp.AppendBool(o, z.IsProvisional)
 		}
 	}
-	// string "LossCount"
-	o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendUint64(o, z.LossCount)
-	// string "Epoch"
-	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
-	o = msgp.AppendUint64(o, z.Epoch)
-	// string "FirstEpoch"
-	o = append(o, 0xaa, 0x46, 0x69, 0x72, 0x73, 0x74, 0x45, 0x70, 0x6f, 0x63, 0x68)
-	o = msgp.AppendUint64(o, z.FirstEpoch)
 	return
 }
 
@@ -3608,6 +3595,12 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "FirstEpoch")
 				return
 			}
+		case "IsProvisional":
+			z.IsProvisional, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsProvisional")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3622,7 +3615,7 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Observation) Msgsize() (s int) {
-	s = 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 16 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (ReplicaCount * (ClassCount * (msgp.Uint64Size))) + 10 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size
+	s = 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 16 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (ReplicaCount * (ClassCount * (msgp.Uint64Size))) + 10 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 14 + msgp.BoolSize
 	return
 }
 
@@ -3982,13 +3975,14 @@ func (z *ProbeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.LossCount)
 	o = msgp.AppendArrayHeader(o, uint32(ClassCount))
 	for za0001 := range z.CommitCounts {
 		o = msgp.AppendUint64(o, z.CommitCounts[za0001])
 	}
+	o = msgp.AppendBool(o, z.IsCatchingUp)
 	return
 }
 
@@ -4029,6 +4023,14 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsCatchingUp, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCatchingUp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4043,7 +4045,7 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Progress) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (ClassCount * (msgp.Uint64Size))
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (ClassCount * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 
@@ -5358,12 +5360,10 @@ func (z *WriteReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.ConflictVersion)
 	o = msgp.AppendUint8(o, z.SpaceLevel)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Progress.LossCount)
-	o = msgp.AppendArrayHeader(o, uint32(ClassCount))
-	for za0002 := range z.Progress.CommitCounts {
-		o = msgp.AppendUint64(o, z.Progress.CommitCounts[za0002])
+	o, err = z.Progress.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Progress")
+		return
 	}
 	o = msgp.AppendBool(o, z.IsSkipped)
 	return
@@ -5414,48 +5414,10 @@ func (z *WriteReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Progress.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Progress")
 			return
-		}
-		for zb0003 > 0 {
-			z.Progress.LossCount, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Progress", "LossCount")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Progress", "CommitCounts")
-				return
-			}
-			if zb0004 != uint32(ClassCount) {
-				err = msgp.ArrayError{Wanted: uint32(ClassCount), Got: zb0004}
-				return
-			}
-			for za0002 := range z.Progress.CommitCounts {
-				z.Progress.CommitCounts[za0002], bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Progress", "CommitCounts", za0002)
-					return
-				}
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -5482,6 +5444,6 @@ func (z *WriteReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (ClassCount * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint8Size + z.Progress.Msgsize() + msgp.BoolSize
 	return
 }

@@ -18,6 +18,12 @@ func TestMergeKeepsTheLaterObservationInEitherOrder(t *testing.T) {
 		"restart": {
 			Observation{BootIDs: BootIDs{2, 2, 2}, Epoch: 9, FirstEpoch: 1}, Observation{BootIDs: BootIDs{2, 2, 4}, Epoch: 9, FirstEpoch: 1}, false,
 		},
+		"restart whose catch-up has not ended": {
+			Observation{BootIDs: BootIDs{2, 2, 2}, Epoch: 9, FirstEpoch: 1}, Observation{BootIDs: BootIDs{2, 2, 4}, Epoch: 9, FirstEpoch: 1, IsProvisional: true}, true,
+		},
+		"end of a catch-up": {
+			Observation{BootIDs: BootIDs{2, 2, 4}, Epoch: 9, FirstEpoch: 1, IsProvisional: true}, Observation{BootIDs: BootIDs{2, 2, 4}, Epoch: 9, FirstEpoch: 1}, false,
+		},
 		"restart, after which only an older slot was used": {
 			Observation{BootIDs: BootIDs{2, 2, 2}, Epoch: 9, FirstEpoch: 1}, Observation{BootIDs: BootIDs{4, 4, 4}, Epoch: 1, FirstEpoch: 1}, true,
 		},

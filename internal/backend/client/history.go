@@ -206,6 +206,7 @@ func (h *setHistory) recordQuorum(epoch uint64, left origin, leftPosition int, r
 	observation := backendrpc.Observation{Set: h.set, OmittedPosition: omitted, BootIDs: left.bootIDs, Epoch: epoch}
 	observation.BootIDs[omitted] = max(left.bootIDs[omitted], right.bootIDs[omitted])
 	observation.CommitCounts[leftPosition], observation.CommitCounts[rightPosition] = left.progress.CommitCounts, right.progress.CommitCounts
+	observation.IsProvisional = left.progress.IsCatchingUp || right.progress.IsCatchingUp
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	observation.FirstEpoch = min(h.firstEpoch, epoch) // The layout may be later than the call.

@@ -6,6 +6,9 @@ import (
 	"tenure/internal/backend/backendrpc"
 )
 
+// provisionalVersion is the cluster version that has added backendrpc.Progress.IsCatchingUp.
+const provisionalVersion = 13
+
 // admission is the state of a replica before it executes a client's request.
 type admission struct {
 	group *group
@@ -46,6 +49,7 @@ func (s *Server) admitRequest(route backendrpc.Route, replica *group) (admission
 // boot that is announced too late to show in the reply merges at least that Progress (R32).
 func (s *Server) confirmReply(admitted admission) (backendrpc.BootIDs, backendrpc.Progress, error) {
 	progress := backendrpc.Progress{LossCount: admitted.set.getLossCount(), CommitCounts: s.getCommitCounts()}
+	progress.IsCatchingUp = admitted.set.caughtUpBootID.Load() != admitted.bootID && s.endpoint.GetClusterVersion().IsActive(provisionalVersion)
 	if admitted.set.membership.Load().Boots[admitted.set.position].ID != admitted.bootID {
 		return backendrpc.BootIDs{}, progress, backendrpc.ErrCatchingUp // The lineage may already have this boot's final counts.
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -223,6 +224,10 @@ func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 	lineage, err := r.fetchLineages(membership, required...)
 	if err != nil {
 		return err
+	}
+	// Clients may have accepted this boot for writes that no source has any longer. They check the next one anew (R32).
+	if offered := r.pendingLineage.Load(); offered != nil && offered.BootID == bootID && !lineage.IncludesLineage(&offered.Lineage) {
+		return cmp.Or(r.excludeBoot(r.position, membership.Boots[r.position]), errMergeOutdated)
 	}
 	r.pendingLineage.Store(&backendrpc.LineageReply{BootID: bootID, Lineage: *lineage})
 	groups := current.setGroups[r.members]

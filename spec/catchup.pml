@@ -1,0 +1,61 @@
+/*
+ * The check of a boot that is still catching up: R32 of docs/protocols/history.md.
+ * The implementation is internal/backend/replication/catchup.go and internal/backend/backendrpc/lineage.go.
+ *
+ * Replicas 0 and 1 have acknowledged a value, a client has the observation of that quorum, and all three have restarted.
+ * Each restarts again at any time, on its disk or on one without the value. The value's group is merged last, and the others serve earlier.
+ * An observation of two caught-up boots refuses the same disks as the first, so the model does not tell those two apart.
+ */
+
+#define REPLICA_COUNT 3
+
+/* Disks. has_lineage means that the stored lineage includes the observation. */
+bool has_value[REPLICA_COUNT], has_lineage[REPLICA_COUNT];
+
+/* Boots. offers_lineage is has_lineage for the pending lineage. is_merging lasts until the boot of a source changes. */
+bool has_offer[REPLICA_COUNT], offers_lineage[REPLICA_COUNT], is_merging[REPLICA_COUNT], is_serving[REPLICA_COUNT], is_caught_up[REPLICA_COUNT];
+
+/* The client. */
+bool is_verified[REPLICA_COUNT], has_observation = true;
+
+#define is_in_any(flags) (flags[0] || flags[1] || flags[2])
+#define peer ((_pid + 1) % REPLICA_COUNT)
+
+#ifdef MUTANT_KEEP_BOOT
+#define has_shrunk false
+#else
+#define has_shrunk (has_offer[_pid] && offers_lineage[_pid] && !is_in_any(has_lineage))
+#endif
+
+inline take_boot() {
+	has_offer[_pid] = false; offers_lineage[_pid] = false; is_serving[_pid] = false; is_caught_up[_pid] = false; is_verified[_pid] = false;
+	is_merging[0] = false; is_merging[1] = false; is_merging[2] = false
+}
+
+bool is_initialized;
+
+active [REPLICA_COUNT] proctype run_replica() {
+	bool keeps_acknowledged_value = true;
+	if
+	:: d_step { !is_initialized -> has_value[0] = true; has_value[1] = true; has_lineage[0] = true; has_lineage[1] = true; is_initialized = true }
+	:: is_initialized
+	fi;
+	do
+	:: d_step { take_boot() }
+	:: d_step { has_value[_pid] = false; has_lineage[_pid] = false; take_boot() }
+	:: d_step { !is_caught_up[_pid] && has_shrunk -> take_boot() }
+	:: d_step { !is_caught_up[_pid] && !has_shrunk -> has_offer[_pid] = true; offers_lineage[_pid] = is_in_any(has_lineage); is_merging[_pid] = true }
+	:: d_step { is_merging[_pid] && !is_serving[_pid] -> has_value[_pid] = is_in_any(has_value); is_serving[_pid] = true }
+	:: d_step { is_merging[_pid] && is_serving[_pid] -> has_lineage[_pid] = has_lineage[_pid] || offers_lineage[_pid]; is_caught_up[_pid] = true }
+	:: d_step { has_offer[_pid] && (offers_lineage[_pid] || !has_observation) -> is_verified[_pid] = true }
+#ifdef MUTANT_SUPERSEDE_EARLY
+	/* Every later lineage includes one of these two boots. */
+	:: d_step { is_verified[_pid] && is_verified[peer] && !is_caught_up[_pid] -> has_observation = false }
+#endif
+	:: d_step {
+		is_verified[_pid] && is_serving[_pid] && is_verified[peer] && is_serving[peer] ->
+		keeps_acknowledged_value = has_value[_pid] || has_value[peer];
+		assert(keeps_acknowledged_value)
+	}
+	od
+}
