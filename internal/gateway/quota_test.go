@@ -207,7 +207,7 @@ func TestWritesAboveTheQuotaWaitForRecentTotals(t *testing.T) {
 			f.reportBucketSize(99, true)
 			reportCount := 0
 			for _, server := range f.servers {
-				server.DeferQuotaRefusals(0, server.process.Now()+2*time.Second)
+				server.DeferQuotaRefusals(0)
 				server.SetQuotaListener(func() { reportCount++ })
 			}
 			startTime := f.Now()
@@ -218,8 +218,25 @@ func TestWritesAboveTheQuotaWaitForRecentTotals(t *testing.T) {
 			f.Sleep(time.Second)
 			require.InDelta(t, 15, reportCount, 10)
 			f.reportBucketSize(byteCount, true)
+			for _, server := range f.servers {
+				server.DeferQuotaRefusals(server.process.Now() + 2*time.Second)
+			}
 			require.ErrorIs(t, waitForPut(), expected)
 			require.ErrorIs(t, waitForPatch(), expected)
 		})
 	}
+}
+
+// Bug 403.
+func TestWriteAboveOldTotalsGetsNoRecordedRefusal(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.setQuota(100)
+		f.reportBucketSize(99, true)
+		for _, server := range f.servers {
+			server.DeferQuotaRefusals(0)
+		}
+		f.requirePutError(object.ErrUnavailable, newPut("key", "123", "id", ifAbsent))
+		f.reportBucketSize(0, true)
+		f.requirePut(newPut("key", "123", "id", ifAbsent))
+	})
 }

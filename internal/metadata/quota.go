@@ -30,8 +30,9 @@ type quotaTracker struct {
 	changedBuckets map[clustermap.ShardID][]clustermap.BucketID
 	// requestReport, if set, asks for an early report. It does not block.
 	requestReport func()
-	// deferralStart and deferralEnd are the arguments of DeferQuotaRefusals. Like nextRequestAt, they are values of Runtime.Now.
-	deferralStart, deferralEnd, nextRequestAt time.Duration
+	// deferralStart is the last argument of DeferQuotaRefusals, if hasDeferral is set. Like nextRequestAt, it is a value of Runtime.Now.
+	deferralStart, nextRequestAt time.Duration
+	hasDeferral                  bool
 }
 
 type bucketEstimate struct {
@@ -71,7 +72,7 @@ func (q *quotaTracker) checkTotals() bool {
 func (q *quotaTracker) deferRefusal(now time.Duration) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	isDeferred := q.deferralStart <= now && now < q.deferralEnd
+	isDeferred := q.hasDeferral && q.deferralStart <= now
 	if isDeferred && now >= q.nextRequestAt && q.requestReport != nil {
 		q.nextRequestAt = now + deferredReportInterval
 		q.requestReport()
@@ -156,12 +157,12 @@ func (s *Server) SetQuotaListener(listener func()) {
 	quotas.requestReport = listener
 }
 
-// DeferQuotaRefusals makes gateways resend the writes that exceed a quota while Runtime.Now is in [start, end). It replaces the previous interval.
-func (s *Server) DeferQuotaRefusals(start, end time.Duration) {
+// DeferQuotaRefusals makes gateways resend the writes that exceed a quota once Runtime.Now reaches start. It replaces the previous start.
+func (s *Server) DeferQuotaRefusals(start time.Duration) {
 	quotas := &s.retention.quotas
 	quotas.mutex.Lock()
 	defer quotas.mutex.Unlock()
-	quotas.deferralStart, quotas.deferralEnd = start, end
+	quotas.deferralStart, quotas.hasDeferral = start, true
 }
 
 // ReadBucketSizes passes read the bucket sizes, sorted by ID, of each shard whose counts are known.

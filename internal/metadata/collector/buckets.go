@@ -53,7 +53,7 @@ func (p *bucketPlanner) handleSizes(report *sizeReport) (*bucketReply, error) {
 	}
 	p.mutex.Unlock()
 	if !reply.IsComplete {
-		reply.Sizes, reply.RemainingDeferral = p.Owner.GetBucketSizes(), max(0, time.Duration(p.deferralEnd.Load())-now)
+		reply.Sizes, reply.RemainingDeferral = p.Owner.GetBucketSizes(), version12Deferral
 	}
 	return reply, nil
 }

@@ -95,7 +95,7 @@ type Owner interface {
 	ReadBucketSizes(isPartial bool, read func(metadata.ShardStatus, []usage.BucketSize))
 	ExchangeBucketSizes(isReported map[clustermap.ShardID]bool, exchange func() (sizes []usage.BucketSize, isComplete bool))
 	GetBucketSizes() []usage.BucketSize
-	DeferQuotaRefusals(start, end time.Duration)
+	DeferQuotaRefusals(start time.Duration)
 	SetQuotaListener(listener func())
 	SetHitListener(listener metadata.HitListener)
 
@@ -185,8 +185,6 @@ type environment struct {
 	// surplus is the latest that this server has measured as the planner, or nil.
 	surplus    atomic.Pointer[diskSurplus]
 	failureLog logging.Limiter
-	// deferralEnd is the Runtime.Now until which the owner may defer quota refusals, or 0. Only the sizeReporter changes it.
-	deferralEnd atomic.Int64
 }
 
 // Collector is the collection service of one metadata server.

@@ -79,8 +79,8 @@ type fakeOwner struct {
 	// recount, if set, is the scan of RecountShard.
 	recount func()
 	process *simulator.Process
-	// deferralStart and deferralEnd are the last arguments of DeferQuotaRefusals.
-	deferralStart, deferralEnd time.Duration
+	// deferralStart is the last argument of DeferQuotaRefusals, or nil.
+	deferralStart *time.Duration
 }
 
 func runFakeCluster(t *testing.T, options Options, scenario func(*fakeCluster)) {
@@ -296,12 +296,10 @@ func (*fakeOwner) ScanUploadActivity(
 
 func (*fakeOwner) GetBucketSizes() []usage.BucketSize { return nil }
 
-func (o *fakeOwner) DeferQuotaRefusals(start, end time.Duration) {
-	o.deferralStart, o.deferralEnd = start, end
-}
+func (o *fakeOwner) DeferQuotaRefusals(start time.Duration) { o.deferralStart = &start }
 
 func (o *fakeOwner) isRefusalDeferred() bool {
-	return o.deferralStart <= o.process.Now() && o.process.Now() < o.deferralEnd
+	return o.deferralStart != nil && *o.deferralStart <= o.process.Now()
 }
 
 func (*fakeOwner) DeleteLost(*metadatarpc.Entry, object.Piece) error { return nil }

@@ -158,7 +158,7 @@ type bucketReply struct {
 	IsComplete bool
 	// RepliedAt is the sender's Runtime.Now. If IsComplete is set, Age is the time since the least recent report of a server in Sizes was read.
 	RepliedAt, Age time.Duration
-	// RemainingDeferral is how much longer the sender defers quota refusals without recent totals. It is set unless IsComplete is.
+	// RemainingDeferral is how long a starting server of cluster version 12 defers quota refusals. It is set unless IsComplete is.
 	RemainingDeferral time.Duration
 }
 

@@ -15,10 +15,8 @@ const minRetryPause = 100 * time.Millisecond
 const (
 	// maxTotalsAge is the time within which freed space is available. Older totals do not justify a refusal.
 	maxTotalsAge = 2 * time.Second
-	// deferralTimeout keeps deferred refusals within P5. After that long without recent totals, an owner refuses by its estimate.
-	deferralTimeout = 8 * time.Second
-	// minResendWindow is how long totals must remain below maxTotalsAge to restart deferralTimeout, so that deferred writes are decided first.
-	minResendWindow = 250 * time.Millisecond
+	// version12Deferral is the bucketReply.RemainingDeferral. Later servers defer refusals until they have recent totals.
+	version12Deferral = 8 * time.Second
 )
 
 // sizeReporter sends the bucket sizes of one metadata server's shards to the bucket planner, and gives the owner the totals for its quotas.
@@ -38,6 +36,7 @@ func startSizeReporter(shared *environment) sched.Signal {
 	r, runtime := &sizeReporter{environment: shared}, shared.Endpoint.Runtime
 	wake := runtime.NewSignal()
 	r.Owner.SetQuotaListener(wake.Notify)
+	r.Owner.DeferQuotaRefusals(runtime.Now()) // The first sizes may be another server's estimate.
 	notifyOnChange(r.Watcher, getPlannerID, wake)
 	runtime.Go(func() {
 		for r.ctx.Err() == nil {
@@ -79,27 +78,15 @@ func (r *sizeReporter) reportSizes(planner clustermap.IncarnationID) {
 		if reply.IsComplete {
 			r.synchronizedWith, r.clockOffset, totalsAge = planner, reply.RepliedAt-runtime.Now(), reply.Age
 		}
-		// A new process takes the deferral with the estimate. One of its own would let each restart renew the wait.
-		if end := sentAt + reply.RemainingDeferral; end > sentAt && r.deferralEnd.CompareAndSwap(0, int64(end)) {
-			r.Owner.DeferQuotaRefusals(sentAt, end)
-		}
 		return reply.Sizes, reply.IsComplete
 	})
 	if r.synchronizedWith == 0 {
 		runtime.Sleep(max(pause, minRetryPause))
 		return
 	}
-	r.setTotalsExpiry(sentAt - totalsAge + maxTotalsAge)
+	r.Owner.DeferQuotaRefusals(sentAt - totalsAge + maxTotalsAge)
 	if !report.IsPartial {
 		pause = minReportPause // nextFullReportAt limits the rate of full reports.
 	}
 	runtime.Sleep(pause)
-}
-
-// setTotalsExpiry defers the owner's refusals from expiresAt on.
-func (r *sizeReporter) setTotalsExpiry(expiresAt time.Duration) {
-	if now := r.Endpoint.Runtime.Now(); expiresAt-now >= minResendWindow {
-		r.deferralEnd.Store(int64(now + deferralTimeout))
-	}
-	r.Owner.DeferQuotaRefusals(expiresAt, time.Duration(r.deferralEnd.Load()))
 }

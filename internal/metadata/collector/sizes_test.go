@@ -11,7 +11,6 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/metadata/usage"
-	"tenure/internal/platform/knownissue"
 )
 
 // The map is always one handoff ahead of the second owner's report.
@@ -147,19 +146,8 @@ func TestRefusalsReflectSpaceThatWasFreedDuringAPause(t *testing.T) {
 	}
 }
 
-func TestDeferralOfRefusalsEndsWithinP5(t *testing.T) {
-	for pausedIndex := range 2 {
-		runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
-			c.Sleep(10 * time.Second)
-			c.owners[pausedIndex].process.Pause()
-			c.Sleep(10 * time.Second)
-			require.False(t, c.WaitUntil(15*time.Second, c.owners[1-pausedIndex].isRefusalDeferred), "pausedIndex=%d", pausedIndex)
-		})
-	}
-}
-
 // A third server starts when the paused owner's report has expired, so it gets only the estimate of the controller's server.
-func TestStartingServerDefersRefusalsAsLongAsTheSourceOfItsEstimate(t *testing.T) {
+func TestStartingServerDefersRefusalsUntilItHasRecentTotals(t *testing.T) {
 	options := GetDefaultOptions()
 	options.Interval, options.CallTimeout = time.Second, time.Second
 	runFakeCluster(t, options, func(c *fakeCluster) {
@@ -174,24 +162,29 @@ func TestStartingServerDefersRefusalsAsLongAsTheSourceOfItsEstimate(t *testing.T
 		c.Sleep(time.Second)
 		require.True(t, c.owners[0].isRefusalDeferred())
 		require.True(t, started.isRefusalDeferred())
-		require.True(t, c.WaitUntil(deferralTimeout, func() bool { return !c.owners[0].isRefusalDeferred() }))
-		require.False(t, c.WaitUntil(15*time.Second, started.isRefusalDeferred))
+		require.False(t, c.WaitUntil(30*time.Second, func() bool { return !started.isRefusalDeferred() }))
+		c.owners[1].process.Resume()
+		require.True(t, c.WaitUntil(3*time.Second, func() bool { return !started.isRefusalDeferred() }))
 	})
 }
 
+// Bug 403. Owner 0 runs the planner.
 func TestRefusalsReflectSpaceThatWasFreedDuringALongOutage(t *testing.T) {
-	var violation error
-	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
-		c.fillVolume(10)
-		c.Sleep(3 * time.Second)
-		c.owners[0].process.Pause()
-		clear(c.owners[0].entries)
-		c.Sleep(deferralTimeout + time.Second)
-		if owner := c.owners[1]; !owner.isRefusalDeferred() && owner.bucketSizes[0].ByteCount > 5*objectBytes {
-			violation = fmt.Errorf("refusals use byte_count=%d, expected %d", owner.bucketSizes[0].ByteCount, 5*objectBytes)
-		}
-	})
-	knownissue.Check(t, 403, violation)
+	for pausedIndex := range 2 {
+		runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+			c.fillVolume(10)
+			c.Sleep(3 * time.Second)
+			paused, other := c.owners[pausedIndex], c.owners[1-pausedIndex]
+			paused.process.Pause()
+			clear(paused.entries)
+			c.Sleep(maxTotalsAge)
+			isRefusing := func() bool { return !other.isRefusalDeferred() }
+			require.False(t, c.WaitUntil(time.Minute, isRefusing), "pausedIndex=%d", pausedIndex)
+			paused.process.Resume()
+			require.True(t, c.WaitUntil(3*time.Second, isRefusing), "pausedIndex=%d", pausedIndex)
+			require.EqualValues(t, 5*objectBytes, other.bucketSizes[0].ByteCount, "pausedIndex=%d", pausedIndex)
+		})
+	}
 }
 
 // Full reports are 4 s apart, and the map is always one handoff ahead of the second owner's report.
