@@ -101,6 +101,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Placing a machine's nodes on its cores](core-placement.md)
 - [Pacing: batches at low and high load](pacing.md)
 - [The tail of create latency](tail-latency.md)
+- [Hedges on machines that stall, and the segments of clients](stalled-machines.md)
 - [The tail at 10 million objects](tail-at-ten-million.md)
 - [Where the time goes on four cores](time-on-four-cores.md)
 - [The disk's slow state, and the owners' cores](disk-bursts-and-owner-cores.md)
