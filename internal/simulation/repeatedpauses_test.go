@@ -1,49 +1,64 @@
 package simulation
 
 import (
-	"cmp"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tenure/internal/node/role"
 	"tenure/internal/object"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/simulation/simulator"
 )
 
-// Between two pauses the owner runs for one round trip, which renews its lease. A write or a release needs several.
+// pauseRepeatedly alternates between pauseDuration and runDuration for totalDuration.
+func (f *placementFixture) pauseRepeatedly(owner *node, pauseDuration, runDuration, totalDuration time.Duration) {
+	for end := f.Now() + totalDuration; f.Now() < end; f.Sleep(runDuration) {
+		resume := f.pauseNode(owner)
+		f.Sleep(pauseDuration)
+		resume()
+	}
+}
+
+// Between two pauses the owner runs for one round trip, which renews its lease. A write or a release needs several (bug 1370).
 func TestOwnerThatIsPausedRepeatedlyKeepsP5(t *testing.T) {
-	const pauseDuration, runDuration = 1700 * time.Millisecond, 10 * time.Millisecond
-	var violation error
-	runPlacementSeeds(t, newNetworkedScenario(3, 24), 1, func(f *placementFixture) {
-		f.SetConditions(simulator.Conditions{MinLatency: runDuration / 2, MaxLatency: runDuration})
-		stop := f.startLoad(100*time.Millisecond, func(*client) {
-			if err := f.callGateway(f.chooseNode(roleGateway), maxOutage, func(gateway *role.Gateway) error {
-				write := object.Write{Caller: f.newCaller(), Name: getName(f.generateName(coldPrefix))}
-				_, err := gateway.Store.PutObject(f.newPayloadOfSize(8).newInput(write))
-				return err
-			}); err != nil {
-				violation = cmp.Or(violation, fmt.Errorf("P5: a write did not succeed within %v: %w", maxOutage, err))
-			}
-		})
-		owner := f.findMetadataNode(false)
-		pauseOwner := func(duration time.Duration) {
-			resume := f.pauseNode(owner)
-			f.Sleep(duration)
-			resume()
+	t.Parallel()
+	const runDuration = 10 * time.Millisecond
+	for _, isController := range []bool{false, true} {
+		for _, pauseDuration := range []time.Duration{700 * time.Millisecond, 1400 * time.Millisecond, 1700 * time.Millisecond} {
+			t.Run(fmt.Sprintf("controller=%v,pause=%v", isController, pauseDuration), func(t *testing.T) {
+				runPlacementTest(t, newNetworkedScenario(3, 24), func(f *placementFixture) {
+					f.SetConditions(simulator.Conditions{MinLatency: runDuration / 2, MaxLatency: runDuration})
+					var longest time.Duration
+					f.startLoad(100*time.Millisecond, func(*client) {
+						startedAt := f.Now()
+						if err := f.callGateway(f.chooseNode(roleGateway), maxOutage, func(gateway *role.Gateway) error {
+							write := object.Write{Caller: f.newCaller(), Name: getName(f.generateName(coldPrefix))}
+							_, err := gateway.Store.PutObject(f.newPayloadOfSize(8).newInput(write))
+							return err
+						}); err != nil {
+							f.Fail(fmt.Errorf("P5: a write did not succeed within %v: %w", maxOutage, err))
+						}
+						longest = max(longest, f.Now()-startedAt)
+					})
+					for range 2 {
+						owner := f.findMetadataNode(isController)
+						f.pauseRepeatedly(owner, 400*time.Millisecond, time.Second, 1) // A stall that the owner survives rules out an early seal.
+						f.pauseRepeatedly(owner, pauseDuration, runDuration, 30*time.Second)
+						f.waitUntilEven(time.Minute)
+					}
+					t.Logf("longest write: %v", longest)
+					require.Less(t, longest, 6*time.Second)
+				})
+			})
 		}
-		for round := 0; round < 10 && violation == nil; round++ {
-			pauseOwner(400 * time.Millisecond) // A stall that the owner survives rules out an early seal.
-			f.Sleep(time.Second)
-			for end := f.Now() + 30*time.Second; f.Now() < end && violation == nil; f.Sleep(runDuration) {
-				pauseOwner(pauseDuration)
-			}
-			if violation == nil {
-				f.WaitUntil(time.Minute, func() bool { return f.checkOwnership() == nil })
-			}
-		}
-		stop()
+	}
+}
+
+func TestOwnerThatWorksBetweenItsPausesIsNotSealed(t *testing.T) {
+	runPlacementTest(t, newNetworkedScenario(3, 24), func(f *placementFixture) {
+		f.pauseRepeatedly(f.findMetadataNode(false), 1400*time.Millisecond, time.Second, 20*time.Second)
+		f.requireNoSeal()
 	})
-	knownissue.Check(t, 1370, violation)
 }

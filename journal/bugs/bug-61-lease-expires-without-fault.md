@@ -24,6 +24,6 @@ No lease expired with 1% or 2% of a core in periods of 100 ms, which is like the
 
 **Tests.** `TestThrottledMemberKeepsItsLease` failed before the fix, and `TestThrottledMembersKeepEachOthersLeases` fails without the observer's half. `TestFloodOfOwnersOnOneCoreWithoutAFault` reports the outage on real processes.
 
-**Cost.** A throttled owner keeps its shards unless it is marked as slow. A stalled observer gives full credit to the late put of a dead process, which can delay that takeover by a lease.
+**Cost.** A throttled owner keeps its shards unless it is marked as slow, or is the exception among its peers ([bug 1370](bug-1370-repeatedly-paused-owner.md)). A stalled observer gives full credit to the late put of a dead process, which can delay that takeover by a lease.
 
 **A further cost.** An independent model throttled the controller to under 1% of a core, and paused another owner. Requests took 4.3 to 6.3 s, against 1.8 to 2.4 s before the fix. Two such runs on busy cores took 10.3 and 12.1 s.

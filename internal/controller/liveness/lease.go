@@ -53,6 +53,7 @@ func (t *Table) RecordList(now time.Duration, record *Record, sequence uint64, e
 	backendDelay := max(0, lease.listDuration-tick/4)
 	if err == nil && lease.isListed {
 		elapsed := min(now-lease.listedAt-backendDelay, 2*tick)
+		t.applyListToStalls(now, record, elapsed, sequence > lease.sequence)
 		if lease.age >= t.getAgeOfTicks(suspicionTickCount) && record.probes.activeAt > lease.listedAt && now >= lease.extensibleAt {
 			elapsed /= 2 // The member runs, and its small calls reach the backend, so a large batch may be crossing a slow link.
 			lease.extension += elapsed
@@ -68,7 +69,7 @@ func (t *Table) RecordList(now time.Duration, record *Record, sequence uint64, e
 		record.probes.unheardScore = max(0, record.probes.unheardScore-1)
 	}
 	if isMember := t.records[t.self] != nil; isMember && now-t.renewedAt > t.timing.Lease/2 {
-		lease.age, lease.extension = 0, 0
+		lease.age, lease.extension, record.stalls = 0, 0, stallEvidence{}
 	}
 	lease.isListing, lease.isListed, lease.listedAt = false, err == nil, now
 	suspicionAge := t.getAgeOfTicks(suspicionTickCount)
@@ -77,7 +78,7 @@ func (t *Table) RecordList(now time.Duration, record *Record, sequence uint64, e
 		lease.lateAt = now
 	}
 	t.applyRefusal(record)
-	if state := t.getState(record); state == StateExpired || state == StateStopped {
+	if state := t.getState(record); state >= StateStopped && state <= StateExpired {
 		t.probationNames[record.Member.Name] = true
 	} else if !state.IsFailed() && now-lease.lateAt >= t.timing.Lease {
 		delete(t.probationNames, record.Member.Name)

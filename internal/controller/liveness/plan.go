@@ -173,6 +173,8 @@ func (s *Snapshot) findReasonToSeal(current *clustermap.Map, member clustermap.I
 		return "its lease has expired"
 	case state == StateStopped && s.canSealEarly(current):
 		return "its log has stopped, and several servers find it silent"
+	case state == StateStalling && s.canSealEarly(current):
+		return "it pauses repeatedly, and hardly runs in between"
 	}
 	return ""
 }

@@ -179,7 +179,7 @@ func (t *Table) applyListToSilence(now time.Duration, record *Record, hasGrown b
 
 func getEarlySealLimit(memberCount int) int { return max(1, memberCount/membersPerEarlySeal) }
 
-// canSealEarly reports whether the members with StateStopped may be sealed. A takeover counts against the limit
+// canSealEarly reports whether the members with StateStopped or StateStalling may be sealed. A takeover counts against the limit
 // until its shards have been flushed. So if takeovers slow the backend or the successors down, no further one starts early.
 func (s *Snapshot) canSealEarly(current *clustermap.Map) bool {
 	takeovers := map[clustermap.IncarnationID]bool{}

@@ -27,6 +27,8 @@ const (
 	StateCutOff
 	// StateStopped means that the member had clients, and has suddenly fallen silent for several observers and in its log. See silence.go.
 	StateStopped
+	// StateStalling means that the member has clients, pauses again and again, and does too little in between to serve requests. See stalls.go.
+	StateStalling
 	// StateExpired means that the member's log has not grown for a lease duration.
 	StateExpired
 	// StateExited means that the member's address refuses connections, or another incarnation answers there.
@@ -35,7 +37,7 @@ const (
 	StateSealing
 )
 
-var stateNames = [...]string{"unprobed", "responsive", "late", "unanswered", "relayed", "unreachable", "cut-off", "stopped", "expired", "exited", "sealing"}
+var stateNames = [...]string{"unprobed", "responsive", "late", "unanswered", "relayed", "unreachable", "cut-off", "stopped", "stalling", "expired", "exited", "sealing"}
 
 func (s State) String() string { return stateNames[s] }
 

@@ -38,6 +38,7 @@ type Record struct {
 	lease   leaseEvidence
 	probes  probeEvidence
 	silence silenceEvidence
+	stalls  stallEvidence
 }
 
 // NewTable returns an empty Table.
@@ -119,6 +120,8 @@ func (t *Table) getState(record *Record) State {
 		return StateExpired
 	case record.silence.phase == silenceConfirmed:
 		return StateStopped
+	case t.isStalling(record):
+		return StateStalling
 	case probes.failedCount >= unreachableProbeCount && t.stepAt < probes.relayedUntil:
 		return StateRelayed
 	case probes.failedCount >= unreachableProbeCount && record.isRunningUnheard():
