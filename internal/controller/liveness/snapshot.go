@@ -37,7 +37,9 @@ const (
 	StateSealing
 )
 
-var stateNames = [...]string{"unprobed", "responsive", "late", "unanswered", "relayed", "unreachable", "cut-off", "stopped", "stalling", "expired", "exited", "sealing"}
+var stateNames = [...]string{
+	"unprobed", "responsive", "late", "unanswered", "relayed", "unreachable", "cut-off", "stopped", "stalling", "expired", "exited", "sealing",
+}
 
 func (s State) String() string { return stateNames[s] }
 
