@@ -3,7 +3,7 @@
  * The implementation is internal/backend/replication/catchup.go and internal/backend/backendrpc/lineage.go.
  *
  * Replicas 0 and 1 have acknowledged a value, a client has the observation of that quorum, and all three have restarted.
- * Each restarts again at any time, on its disk or on one without the value. The value's group is merged last, and the others serve earlier.
+ * Each restarts again at any time, on its disk or on one with or without the value. The value's group is merged last, and the others serve earlier.
  * An observation of two caught-up boots refuses the same disks as the first, so the model does not tell those two apart.
  */
 
@@ -21,10 +21,21 @@ bool is_verified[REPLICA_COUNT], has_observation = true;
 #define is_in_any(flags) (flags[0] || flags[1] || flags[2])
 #define peer ((_pid + 1) % REPLICA_COUNT)
 
-#ifdef MUTANT_KEEP_BOOT
-#define has_shrunk false
+/* While omits_source is set, a catch-up takes the value of replica 0 for corrupt, and merges only the other two. */
+bool omits_source[REPLICA_COUNT];
+#define is_in_sources(flags) (flags[0] && !omits_source[_pid] || flags[1] || flags[2])
+#ifdef MUTANT_CLAIM_OMITTED
+#define merges_lineage is_in_any(has_lineage)
 #else
-#define has_shrunk (has_offer[_pid] && offers_lineage[_pid] && !is_in_any(has_lineage))
+#define merges_lineage is_in_sources(has_lineage)
+#endif
+
+#ifdef MUTANT_PERMIT_SMALLER
+#define has_changed (has_offer[_pid] && !offers_lineage[_pid] && merges_lineage)
+#elif defined(MUTANT_PERMIT_LARGER)
+#define has_changed (has_offer[_pid] && offers_lineage[_pid] && !merges_lineage)
+#else
+#define has_changed (has_offer[_pid] && offers_lineage[_pid] != merges_lineage)
 #endif
 
 inline take_boot() {
@@ -42,10 +53,12 @@ active [REPLICA_COUNT] proctype run_replica() {
 	fi;
 	do
 	:: d_step { take_boot() }
+	:: d_step { _pid != 0 && !is_caught_up[_pid] -> omits_source[_pid] = !omits_source[_pid]; is_merging[_pid] = false }
+	:: d_step { has_value[_pid] = true; has_lineage[_pid] = true; take_boot() }
 	:: d_step { has_value[_pid] = false; has_lineage[_pid] = false; take_boot() }
-	:: d_step { !is_caught_up[_pid] && has_shrunk -> take_boot() }
-	:: d_step { !is_caught_up[_pid] && !has_shrunk -> has_offer[_pid] = true; offers_lineage[_pid] = is_in_any(has_lineage); is_merging[_pid] = true }
-	:: d_step { is_merging[_pid] && !is_serving[_pid] -> has_value[_pid] = is_in_any(has_value); is_serving[_pid] = true }
+	:: d_step { !is_caught_up[_pid] && has_changed -> take_boot() }
+	:: d_step { !is_caught_up[_pid] && !has_changed -> has_offer[_pid] = true; offers_lineage[_pid] = merges_lineage; is_merging[_pid] = true }
+	:: d_step { is_merging[_pid] && !is_serving[_pid] -> has_value[_pid] = is_in_sources(has_value); is_serving[_pid] = true }
 	:: d_step { is_merging[_pid] && is_serving[_pid] -> has_lineage[_pid] = has_lineage[_pid] || offers_lineage[_pid]; is_caught_up[_pid] = true }
 	:: d_step { has_offer[_pid] && (offers_lineage[_pid] || !has_observation) -> is_verified[_pid] = true }
 #ifdef MUTANT_SUPERSEDE_EARLY

@@ -59,8 +59,10 @@ check_large_case() {
 
 check_catchup() {
 	check_case catchup pass
-	check_case catchup keeps_acknowledged_value MUTANT_KEEP_BOOT
-	check_case catchup keeps_acknowledged_value MUTANT_SUPERSEDE_EARLY
+	local mutant
+	for mutant in PERMIT_SMALLER PERMIT_LARGER CLAIM_OMITTED SUPERSEDE_EARLY; do
+		check_case catchup keeps_acknowledged_value "MUTANT_$mutant"
+	done
 }
 
 check_content() {

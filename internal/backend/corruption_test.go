@@ -99,11 +99,10 @@ func TestCorruptValueThatMayBeAcknowledgedIsNeverRemoved(t *testing.T) {
 
 // corruptBesideSnapshot stops all servers. Server 0 then has the only copy of an acknowledged key, which is corrupt, and server 1 is rolled back.
 func (c *testCluster) corruptBesideSnapshot(partition backend.Partition) {
-	snapshots := c.cloneDisks(1)
-	for index := range 2 {
-		c.putOnReplica(index, partition, "key", 1, "key")
-	}
+	snapshots, heal := c.cloneDisks(1), c.isolateServer(2)
+	putKeys(c.t, c.client, partition, "key")
 	c.crashAllServers()
+	heal()
 	c.servers[0].disk.CorruptValuesWithPrefix(partition.Class, string(rune(partition.Class)))
 	c.servers[1].disk = snapshots[1]
 }
@@ -156,23 +155,83 @@ func TestCorruptValueStaysAfterAnOperatorHasExcludedItsServer(t *testing.T) {
 // The client accepts server 1 for the lineage that it is still merging from server 0, whose disk is then emptied.
 func TestSnapshotIsRefusedIfItsCatchUpLosesTheOnlyCopy(t *testing.T) {
 	t.Parallel()
+	for _, isEmptiedLate := range []bool{false, true} {
+		runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+			snapshots, heal := c.cloneDisks(1), c.isolateServer(2)
+			putKeys(t, c.client, logPartition, "key")
+			c.crashAllServers()
+			heal()
+			c.servers[0].disk.CorruptValues(backend.ClassLog)
+			c.restartAllWithDisks(snapshots)
+			c.Sleep(500 * time.Millisecond)
+			heal = c.isolateServer(2) // The same two servers form the next quorum.
+			putKeys(t, c.client, backend.Partition{Class: backend.ClassIndex, Name: "partition"}, "later")
+			if heal(); isEmptiedLate {
+				c.requireCorruptKeyStays(logPartition)
+			}
+			c.restartServer(0, localstore.NewMemoryDisk())
+			c.Sleep(10 * time.Second)
+			_, isFound, err := c.client.Get(logPartition, "key", backend.GetOptions{})
+			require.ErrorIs(t, err, client.ErrRolledBack, "is_found=%t is_emptied_late=%t", isFound, isEmptiedLate)
+		})
+	}
+}
+
+// Server 1 is a snapshot. It and server 2 have merged the key's group without server 0, and are still copying index values when that returns.
+func TestCatchUpMergesAgainIfACurrentDiskReturns(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		const valueBytes = 1 << 10
+		c.options.FetchBytesPerSecond, c.options.MaxFetchBytes = valueBytes, valueBytes
+		for index := range 16 {
+			c.putOnReplica(1+index%2, backend.Partition{Class: backend.ClassIndex, Name: "partition"}, fmt.Sprint(index), 1, string(make([]byte, valueBytes)))
+		}
 		snapshots, heal := c.cloneDisks(1), c.isolateServer(2)
 		putKeys(t, c.client, logPartition, "key")
 		c.crashAllServers()
 		heal()
-		c.servers[0].disk.CorruptValues(backend.ClassLog)
-		c.restartAllWithDisks(snapshots)
-		c.Sleep(500 * time.Millisecond)
-		heal = c.isolateServer(2) // The same two servers form the next quorum.
-		putKeys(t, c.client, backend.Partition{Class: backend.ClassIndex, Name: "partition"}, "later")
-		heal()
-		c.requireCorruptKeyStays(logPartition)
-		c.restartServer(0, localstore.NewMemoryDisk())
-		c.Sleep(10 * time.Second)
-		_, isFound, err := c.client.Get(logPartition, "key", backend.GetOptions{})
-		require.ErrorIs(t, err, client.ErrRolledBack, "is_found=%t", isFound)
+		c.servers[1].disk = snapshots[1]
+		c.startServers(0, 1, 2)
+		c.Sleep(time.Second)
+		require.NoError(t, c.callExclude(1, 0))
+		require.NoError(t, c.callExclude(2, 0))
+		c.Sleep(2 * time.Second)
+		require.False(t, c.getStatus(1).IsCaughtUp() || c.getStatus(2).IsCaughtUp())
+		c.startServer(0)
+		c.Sleep(time.Second)
+		c.BlockLink("client", c.servers[0].GetName())
+		requireValue(t, c.client, logPartition, "key", "key")
 	})
+}
+
+// The disks are those of TestCorruptValueBesideASnapshotStaysUntilARecovery, but no client has seen a quorum for the value.
+func TestCorruptValueOfAFailedPutBlocksNoCatchUp(t *testing.T) {
+	t.Parallel()
+	for class := range backend.Class(backendrpc.ClassCount) {
+		runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+			partition := backend.Partition{Class: class, Name: "partition"}
+			putKeys(t, c.client, partition, "acknowledged")
+			c.Sleep(3 * c.options.AntiEntropyInterval)
+			c.putOnReplica(0, partition, "failed", 1, "failed")
+			c.crashAllServers()
+			c.servers[0].disk.CorruptValuesWithPrefix(class, string(rune(class)))
+			for range 2 {
+				c.restartAllWithDisks(nil)
+				c.waitForCatchUp(5 * time.Second)
+				requireValue(t, c.client, partition, "acknowledged", "acknowledged")
+				_, isFound, err := c.client.Get(partition, "failed", backend.GetOptions{})
+				require.NoError(t, err)
+				require.False(t, isFound)
+				for range 8 { // A reader that lists a key and misses its value lists again.
+					keys, err := c.client.List(partition, "failed", "", 1)
+					require.NoError(t, err)
+					require.Empty(t, keys)
+				}
+			}
+			require.NoError(t, c.client.Delete(partition, "failed"))
+			c.waitForNoCorruptKeys(2 * c.options.AntiEntropyInterval)
+		})
+	}
 }
 
 func TestCorruptValueOfAFailedPutIsRemovedAfterACover(t *testing.T) {

@@ -94,5 +94,5 @@ func TestKeysAreServedAfterAPowerLossBesideOneCorruptBackendDisk(t *testing.T) {
 		return violation
 	}
 	require.NoError(t, restart(false))
-	knownissue.Check(t, 1530, restart(true))
+	require.NoError(t, restart(true))
 }

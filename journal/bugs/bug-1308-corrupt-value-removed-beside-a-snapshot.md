@@ -22,5 +22,5 @@ That peer has then held every acknowledged value, so its lack proves a delete or
 **Tests.** `TestCorruptValueBesideASnapshotStaysUntilARecovery`, for each class, and `TestCorruptValueStaysAfterAnOperatorHasExcludedItsServer` failed first, and each has a mutant.
 `TestCorruptValueOfAFailedPutIsRemovedAfterACover` and the tests of bug 49 check that needless values still go. The finder's script now gets 503 and `corrupt_keys`.
 
-**Cost.** One call to a peer for each corrupt key. A put that had reached only one disk when all three servers stopped, and that is corrupt at the next start, now blocks its group until an operator acts.
-The backend's disks cannot tell that case from this bug. Emptying the corrupt disk beside a snapshot still loses the write: see [bug 1465](bug-1465-catch-up-loses-its-source.md).
+**Cost.** One call to a peer for each corrupt key. A put that had reached only one disk when all three servers stopped, and that is corrupt at the next start, blocked its group until the fix of [bug 1530](bug-1530-corrupt-unacknowledged-batch-blocks-a-start.md).
+The backend's disks cannot tell that case from this bug. Emptying the corrupt disk beside a snapshot lost the write: see [bug 1465](bug-1465-catch-up-loses-its-source.md).

@@ -46,10 +46,16 @@ func init() {
 		"backend/replication/corruption.go", "= loaded.CommitCounts[class]", "= 0"))
 	register("TestCorruptValueStaysAfterAnOperatorHasExcludedItsServer", newMutant(2, "the cover of a later boot proves that a corrupt key may be absent",
 		"backend/replication/corruption.go", "CoveredBootIDs[r.position] != loaded.BootID", "CoveredBootIDs[r.position] < loaded.BootID"))
+	register("TestCorruptValueBesideASnapshotStaysUntilARecovery", newMutant(32, "a catch-up claims the commits of a source whose corrupt value it omits",
+		"backend/replication/lineage.go", "if source == damaged {", "if false {"))
+	register("TestCorruptValueThatMayBeAcknowledgedIsNeverRemoved", newMutant(24, "an empty disk omits a corrupt value",
+		"backend/replication/damagedsource.go", "return name != source.name", "return false"))
 	register("TestSnapshotIsRefusedIfItsCatchUpLosesTheOnlyCopy", newMutant(32, "boots that are catching up supersede an observation",
 		"backend/backendrpc/lineage.go", "hasLaterBoots && !o.IsProvisional", "hasLaterBoots"))
 	register("TestSnapshotIsRefusedIfItsCatchUpLosesTheOnlyCopy", newMutant(32, "a boot continues its catch-up with a smaller lineage",
-		recovery, "offered != nil && ", "false && "))
+		"backend/replication/lineage.go", "next.lineage.IncludesLineage(o.lineage) && ", ""))
+	register("TestCatchUpMergesAgainIfACurrentDiskReturns", newMutant(32, "a boot continues its catch-up with a larger lineage",
+		"backend/replication/lineage.go", " && o.lineage.IncludesLineage(&ended)", ""))
 
 	register("TestSwitchStopsTheSourcesBeforeTheTargetsServe", newMutant(26, "a target serves before its import", admission,
 		"if slot.Phase != backendrpc.PhaseSwitching ||", "if true ||"))

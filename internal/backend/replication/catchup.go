@@ -221,14 +221,16 @@ func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 	if len(r.listBlockingDisks(membership, current)) > 0 {
 		return errAwaitingPeers
 	}
-	lineage, err := r.fetchLineages(membership, required...)
+	damaged := r.selectDamagedSource(membership, current, required)
+	lineage, err := r.fetchLineages(membership, required, damaged)
 	if err != nil {
 		return err
 	}
-	// Clients may have accepted this boot for writes that no source has any longer. They check the next one anew (R32).
-	if offered := r.pendingLineage.Load(); offered != nil && offered.BootID == bootID && !lineage.IncludesLineage(&offered.Lineage) {
-		return cmp.Or(r.excludeBoot(r.position, membership.Boots[r.position]), errMergeOutdated)
+	offer := &lineageOffer{boots: membership.Boots, damaged: damaged, lineage: lineage}
+	if r.offer != nil && r.offer.boots[r.position].ID == bootID && !r.offer.permitsSuccessor(offer) {
+		return cmp.Or(r.excludeBoot(r.position, membership.Boots[r.position]), errMergeOutdated) // Clients check the next boot anew.
 	}
+	r.offer = offer
 	r.pendingLineage.Store(&backendrpc.LineageReply{BootID: bootID, Lineage: *lineage})
 	groups := current.setGroups[r.members]
 	if len(groups) > 0 {
@@ -244,18 +246,7 @@ func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 			pending[replica.id.GetClass()] = append(pending[replica.id.GetClass()], replica)
 		}
 	}
-	var errs []error
-	for class := range backend.Class(backendrpc.ClassCount) {
-		var mergeCounts [placement.GroupCount]int
-		for _, remote := range required {
-			errs = append(errs, remote.mergeGroups(membership, pending[class], func(merged *group) {
-				if mergeCounts[merged.id]++; mergeCounts[merged.id] == len(required) {
-					r.mergedBootIDs[merged.id].Store(bootID)
-				}
-			}))
-		}
-	}
-	if err := errors.Join(errs...); err != nil {
+	if err := r.mergeSources(membership, required, damaged, pending); err != nil {
 		return err
 	}
 	if err := r.extendLineage(lineage); err != nil {
@@ -266,8 +257,39 @@ func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 	}
 	r.caughtUpBootID.Store(bootID)
 	r.isMergeApproved.Store(false)
+	r.damage = sourceDamage{}
 	r.notifyLoops()
 	return nil
+}
+
+// mergeSources lets each group of pending count once it has merged all sources. damaged is nil, or one of them.
+func (r *replicaSet) mergeSources(membership *backendrpc.Membership, sources []*peer, damaged *peer, pending [backendrpc.ClassCount][]*group) error {
+	errs := make([]error, len(sources))
+	for class := range backend.Class(backendrpc.ClassCount) {
+		var mergeCounts [placement.GroupCount]int
+		for index, remote := range sources {
+			mergeGroups := remote.mergeGroups
+			if remote == damaged {
+				mergeGroups = remote.mergeIntactValues
+			}
+			errs[index] = errors.Join(errs[index], mergeGroups(membership, pending[class], func(merged *group) {
+				if mergeCounts[merged.id]++; mergeCounts[merged.id] == len(sources) {
+					r.mergedBootIDs[merged.id].Store(membership.Boots[r.position].ID)
+				}
+			}))
+		}
+	}
+	r.recordSourceErrors(membership, sources, errs)
+	return errors.Join(errs...)
+}
+
+// newMergeSource returns the boot of the peer that membership names. It is outdated once any boot changes.
+func (p *peer) newMergeSource(membership *backendrpc.Membership) *mergeSource {
+	r, boot := p.set, membership.Boots[p.position]
+	return &mergeSource{
+		server: r.server, peer: rpc.Peer{Name: p.name, Address: boot.Address}, route: backendrpc.PeerRoute{Set: r.members, BootID: boot.ID},
+		isOutdated: func() bool { return r.membership.Load().Boots != membership.Boots },
+	}
 }
 
 // mergeGroups merges the boot of the peer that membership names, until any boot changes.
@@ -275,11 +297,7 @@ func (p *peer) mergeGroups(membership *backendrpc.Membership, groups []*group, o
 	if len(groups) == 0 {
 		return nil
 	}
-	r, boot := p.set, membership.Boots[p.position]
-	source := &mergeSource{
-		server: r.server, peer: rpc.Peer{Name: p.name, Address: boot.Address}, route: backendrpc.PeerRoute{Set: r.members, BootID: boot.ID},
-		isOutdated: func() bool { return r.membership.Load().Boots != membership.Boots },
-	}
+	r, source := p.set, p.newMergeSource(membership)
 	startTime := r.server.endpoint.Runtime.Now()
 	current, importedEpoch := r.server.view.Load(), p.getImportedEpoch(membership)
 	err := source.mergeGroups(groups, func(merged *group) {

@@ -34,18 +34,14 @@ func (r *replicaSet) recordWrites() {
 
 // recordHistory assigns this disk to the history of source, before it stores any of its values. It claims none of its commits.
 func (r *replicaSet) recordHistory(source *backendrpc.Lineage) error {
-	known, own := backendrpc.Lineage{WrittenBootIDs: source.WrittenBootIDs}, r.lineage.Load()
-	isRecorded := true
-	for position, boots := range source.Boots {
-		isRecorded = isRecorded && source.WrittenBootIDs[position] <= own.WrittenBootIDs[position]
-		for _, boot := range boots {
-			known.Boots[position] = append(known.Boots[position], backendrpc.BootProgress{BootID: boot.BootID})
-		}
+	own, isRecorded := r.lineage.Load(), true
+	for position, bootID := range source.WrittenBootIDs {
+		isRecorded = isRecorded && bootID <= own.WrittenBootIDs[position]
 	}
 	if isRecorded && knowsBoots(own, source.WrittenBootIDs) {
 		return nil
 	}
-	return r.extendLineage(&known)
+	return r.extendLineage(&backendrpc.Lineage{Boots: omitCommits(*source).Boots, WrittenBootIDs: source.WrittenBootIDs})
 }
 
 // recordMergingBoot runs on each source of a catch-up. So a quorum of disks lists a boot before a client can write to it.

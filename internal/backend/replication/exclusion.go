@@ -65,7 +65,7 @@ func (r *replicaSet) coverExclusion(membership *backendrpc.Membership) error {
 	if confirmation := survivor.getConfirmation(membership); confirmation == nil || !confirmation.IsCaughtUp {
 		return errAwaitingPeers
 	}
-	lineage, err := r.fetchLineages(membership, survivor)
+	lineage, err := r.fetchLineages(membership, []*peer{survivor}, nil)
 	if err != nil {
 		return err
 	}

@@ -159,6 +159,10 @@ func (s *Server) handleList(request *backendrpc.ListRequest) (*backendrpc.ListRe
 	}
 	reply := &backendrpc.ListReply{}
 	reply.Entries, reply.Truncated = admitted.group.listEntries(request.Start, request.End, request.Limit)
+	// A reader of the first key lists again until it can get the value. If that is a failed put, only the peers' lists agree with every get.
+	if count := len(reply.Entries); request.Limit == 1 && count > 0 && admitted.group.getState(reply.Entries[count-1].Key).isCorrupt {
+		return nil, fmt.Errorf("%w: the first listed key %q has a corrupt value", backendrpc.ErrCorrupt, reply.Entries[count-1].Key)
+	}
 	reply.BootIDs, reply.Progress, err = s.confirmReply(admitted)
 	return reply, err
 }

@@ -66,8 +66,8 @@ func (r *replicaSet) endBoot(counts backendrpc.CommitCounts) error {
 }
 
 // fetchLineages returns the lineage that this disk has after a merge of sources that starts later.
-// Every merge within the set begins with it, and it fails if that would mix two histories.
-func (r *replicaSet) fetchLineages(membership *backendrpc.Membership, sources ...*peer) (*backendrpc.Lineage, error) {
+// Every merge within the set begins with it, and it fails if that would mix two histories. It omits the commits of damaged, which may be nil.
+func (r *replicaSet) fetchLineages(membership *backendrpc.Membership, sources []*peer, damaged *peer) (*backendrpc.Lineage, error) {
 	histories := []diskHistory{r.getOwnHistory()}
 	merged := *histories[0].lineage
 	for _, source := range sources {
@@ -85,14 +85,37 @@ func (r *replicaSet) fetchLineages(membership *backendrpc.Membership, sources ..
 			return nil, err
 		}
 		histories = append(histories, history)
-		merged.Merge(&reply.Lineage)
+		if source == damaged {
+			merged.Merge(new(omitCommits(reply.Lineage)))
+		} else {
+			merged.Merge(&reply.Lineage)
+		}
 	}
 	return &merged, r.recordHistory(&merged)
 }
 
+// lineageOffer is the lineage that one attempt to catch up shows to clients, with its Membership.Boots and the result of selectDamagedSource.
+type lineageOffer struct {
+	boots   [backendrpc.ReplicaCount]backendrpc.Boot
+	damaged *peer
+	lineage *backendrpc.Lineage
+}
+
+// permitsSuccessor reports whether one boot may show next after o (R32). Clients have accepted it for all that o claims, so next must not claim less.
+// Its groups that have merged already are not merged again, so next must not claim more of the boots that had ended or were excluded at o.
+func (o *lineageOffer) permitsSuccessor(next *lineageOffer) bool {
+	var ended backendrpc.Lineage
+	for position, boots := range next.lineage.Boots {
+		ended.Boots[position] = slices.DeleteFunc(slices.Clone(boots), func(boot backendrpc.BootProgress) bool {
+			return boot.BootID >= o.boots[position].ID || boot.CommitCounts == backendrpc.CommitCounts{}
+		})
+	}
+	return next.damaged == o.damaged && next.lineage.IncludesLineage(o.lineage) && o.lineage.IncludesLineage(&ended)
+}
+
 // mergeWithLineage merges the peer, and then its lineage. So a disk that returns with the only copy of some writes makes its running peers acceptable again.
 func (p *peer) mergeWithLineage(membership *backendrpc.Membership, groups []*group) error {
-	merged, err := p.set.fetchLineages(membership, p)
+	merged, err := p.set.fetchLineages(membership, []*peer{p}, nil)
 	if err == nil {
 		err = p.mergeGroups(membership, groups, func(*group) {})
 	}

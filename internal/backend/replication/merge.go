@@ -22,6 +22,8 @@ type mergeSource struct {
 	// isUrgent lifts Options.FetchBytesPerSecond.
 	isUrgent   bool
 	isOutdated func() bool
+	// omitsCorruptValues lets a group count as merged without the values that the source cannot read.
+	omitsCorruptValues bool
 }
 
 func callSource[Request, Reply any](p *mergeSource, method rpc.Method[Request, Reply], timeout time.Duration, request *Request) (*Reply, error) {
@@ -38,6 +40,9 @@ func callSource[Request, Reply any](p *mergeSource, method rpc.Method[Request, R
 // source held when the call started, or a greater state. It continues after a
 // failure that concerns only one group.
 func (p *mergeSource) mergeGroups(groups []*group, onMerged func(*group)) error {
+	if len(groups) == 0 {
+		return nil
+	}
 	request := &backendrpc.DigestsRequest{Route: p.route, Groups: make([]uint16, len(groups))}
 	for index, replica := range groups {
 		request.Groups[index] = uint16(replica.id)
@@ -99,7 +104,7 @@ func (p *mergeSource) mergeGroup(replica *group) error {
 			keyCount, err := p.fetchValues(replica, missingKeys)
 			switch {
 			case errors.Is(err, backendrpc.ErrCorrupt):
-				if keyCount = 1; !hasSameValue(replica, page.Entries, missingKeys[0]) {
+				if keyCount = 1; !p.omitsCorruptValues && !hasSameValue(replica, page.Entries, missingKeys[0]) {
 					deferredErr = err
 				}
 			case errors.Is(err, backendrpc.ErrDiskFull):

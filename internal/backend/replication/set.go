@@ -35,6 +35,9 @@ type replicaSet struct {
 	loadedBoots []backendrpc.BootProgress
 	// isRecoverySource means that this disk had yet to catch up after a recovery when the process loaded the set. It never changes.
 	isRecoverySource bool
+	// Only runMerges uses offer, which is nil before the first attempt to catch up, and damage.
+	offer  *lineageOffer
+	damage sourceDamage
 	// hasUnrecordedWrite is set by a client's write, until recordWrites has run.
 	hasUnrecordedWrite atomic.Bool
 	// isMergeApproved is set by an operator, and lets the set catch up from empty or old disks once (R24).
