@@ -11,9 +11,6 @@ const (
 	maxTotalInterval = 90 * time.Millisecond
 	// maxBatchInterval limits the time from the start of one batch to that of the next.
 	maxBatchInterval = 8 * time.Millisecond
-	// The interval between batches is their queueing delay multiplied by the number of concurrent requests, since
-	// many clients lose less by a pause than few, and at least by minQueueingFactor.
-	minQueueingFactor = 12
 	// timerResolution is the unit to which an event loop rounds a timeout up.
 	timerResolution = time.Millisecond
 	// A mean covers about meanSampleCount batches. The lowest latency follows a lasting rise within about baseSampleCount.
@@ -23,8 +20,9 @@ const (
 
 // BatchPacer spaces batches while their receivers are busy, since a batch costs those a wake-up and a sync whatever its size.
 //
-// The interval is proportional to the queueing delay: the mean latency beyond twice the lowest. So idle receivers and a long round trip
-// cause none, and a few clients in a closed loop keep their rate. A lone client is never delayed. See journal/batch-pacing.md.
+// The interval is proportional to the queueing delay: the mean latency beyond twice the lowest. So idle receivers and a long round trip cause none.
+// A disk's ordinary variance looks like queueing too, so the factor is the square of the number of requests that arrive during one mean latency.
+// A light load and a few clients in a closed loop therefore hardly wait, and a lone client never does. See journal/batch-pacing.md.
 //
 // Its zero value is ready to use. It is not safe for concurrent use.
 type BatchPacer struct {
@@ -59,7 +57,10 @@ func (p *BatchPacer) GetDelay(now time.Duration) time.Duration {
 	if p.concurrentCount <= 1 {
 		return 0
 	}
-	fillTime := time.Duration(math.Sqrt(float64(maxTotalInterval) * float64(p.meanArrivalInterval)))
-	interval := min(time.Duration(max(minQueueingFactor, p.concurrentCount))*(p.meanLatency-2*p.baseLatency), fillTime, maxBatchInterval)
+	// This count excludes the arrivals during a delay. Otherwise each delay would raise the factor of the next.
+	arrivalCount := float64(p.meanLatency) / float64(max(p.meanArrivalInterval, 1))
+	queueingDelay := float64(max(0, p.meanLatency-2*p.baseLatency))
+	fillTime := math.Sqrt(float64(maxTotalInterval) * float64(p.meanArrivalInterval))
+	interval := time.Duration(min(arrivalCount*arrivalCount*queueingDelay, fillTime, float64(maxBatchInterval)))
 	return max(0, (p.startTime + interval - now).Round(timerResolution))
 }

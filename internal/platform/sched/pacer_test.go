@@ -1,6 +1,7 @@
 package sched_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -27,8 +28,10 @@ func TestBatchPacerDelaysOnlyBatchesOfSeveralClientsToBusyReceivers(t *testing.T
 		requestCount                     int
 		lowestLatency, latency, expected time.Duration
 	}{
-		"busy receivers":    {3, idleLatency, 3 * time.Millisecond, 5 * time.Millisecond},
-		"slightly busy":     {3, idleLatency, 1200 * time.Microsecond, time.Millisecond},
+		"busy receivers":    {6, idleLatency, 3 * time.Millisecond, 5 * time.Millisecond},
+		"few clients":       {3, idleLatency, 3 * time.Millisecond, 3 * time.Millisecond},
+		"few, hardly busy":  {3, idleLatency, 1200 * time.Microsecond, 0},
+		"slightly busy":     {6, idleLatency, 1200 * time.Microsecond, time.Millisecond},
 		"idle receivers":    {3, idleLatency, 2 * idleLatency, 0},
 		"long round trip":   {3, 3 * time.Millisecond, 5 * time.Millisecond, 0},
 		"lone client":       {1, idleLatency, 3 * time.Millisecond, 0},
@@ -51,4 +54,52 @@ func TestBatchPacerForgetsAStallAndFollowsALastingLatency(t *testing.T) {
 	require.Zero(t, runBatches(&pacer, &now, 10, 3, idleLatency))
 	require.Positive(t, runBatches(&pacer, &now, 100, 3, 3*time.Millisecond))
 	require.Zero(t, runBatches(&pacer, &now, 5000, 3, 3*time.Millisecond))
+}
+
+// measureOpenLoop returns the mean wait of a request for its batch, and the mean request count of a batch. Requests arrive independently, and one batch
+// is in flight at a time. Its latency varies uniformly from lowestLatency to highestLatency, whatever the load.
+func measureOpenLoop(ratePerSecond float64, lowestLatency, highestLatency time.Duration) (meanWait time.Duration, meanRequestCount float64) {
+	const batchCount = 4000
+	random := rand.New(rand.NewPCG(1, 2))
+	var pacer sched.BatchPacer
+	var now, arrivalTime, totalWait time.Duration
+	var waiting []time.Duration
+	collectRequests := func() {
+		for ; arrivalTime <= now; arrivalTime += time.Duration(random.ExpFloat64() / ratePerSecond * float64(time.Second)) {
+			waiting = append(waiting, arrivalTime)
+		}
+	}
+	totalCount := 0
+	for range batchCount {
+		if len(waiting) == 0 {
+			now = arrivalTime
+		}
+		now += pacer.GetDelay(now)
+		collectRequests()
+		for _, arrivedAt := range waiting {
+			totalWait += now - arrivedAt
+		}
+		requestCount, latency := len(waiting), lowestLatency+time.Duration(random.Int64N(int64(highestLatency-lowestLatency)))
+		pacer.RecordStart(now, requestCount)
+		now, waiting, totalCount = now+latency, waiting[:0], totalCount+requestCount
+		collectRequests()
+		pacer.RecordEnd(latency, requestCount+len(waiting))
+	}
+	return totalWait / time.Duration(totalCount), float64(totalCount) / batchCount
+}
+
+func TestBatchPacerAddsLittleWaitAtALowRate(t *testing.T) {
+	const lowestLatency, highestLatency = 300 * time.Microsecond, 1700 * time.Microsecond
+	for _, ratePerSecond := range []float64{250, 1000, 1500} {
+		meanWait, _ := measureOpenLoop(ratePerSecond, lowestLatency, highestLatency)
+		require.Less(t, meanWait, 800*time.Microsecond, "%v requests/s", ratePerSecond)
+	}
+}
+
+func TestBatchPacerFillsBatchesAtAHighRate(t *testing.T) {
+	const lowestLatency, highestLatency = 300 * time.Microsecond, 3700 * time.Microsecond
+	for ratePerSecond, minRequestCount := range map[float64]float64{1600: 10, 12000: 30} {
+		_, meanRequestCount := measureOpenLoop(ratePerSecond, lowestLatency, highestLatency)
+		require.Greater(t, meanRequestCount, minRequestCount, "%v requests/s", ratePerSecond)
+	}
 }
