@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -67,4 +69,34 @@ func TestForwardedAppendsUnderFaults(t *testing.T) {
 	t.Log(summary.String())
 	require.NoError(t, summary.GetError())
 	require.Greater(t, summary.Counts["reached: append forwarded"], int64(20*summary.RunCount))
+}
+
+// As in TestSlowStorageServersAttractNoNewConnections, every message of 20 storage servers is delayed. Their data is then unacknowledged
+// for over a second, which justifies a connection for probes. So a server's connections depend on its volumes, and not on the cluster's size.
+func TestForwardersConnectOnlyToTheServersOfTheirVolumes(t *testing.T) {
+	scenario := newPlacementScenario(3, 10, 24)
+	scenario.StorageCount, scenario.Options.Extent.AlwaysForwards = 20, true
+	runPlacementSeeds(t, scenario, 1, func(f *placementFixture) {
+		servers, lanes := f.listAddresses(roleStorage), map[[2]string][]rpc.Lane{}
+		f.SetRequestObserver(func(message simulator.Message) {
+			pair := [2]string{message.Source.GetName(), message.Destination}
+			if !message.OpensConnection || !slices.Contains(servers, pair[0]) || !slices.Contains(servers, pair[1]) {
+				return
+			}
+			lanes[pair] = append(lanes[pair], message.Lane)
+			require.True(t, f.maps.latest.Volumes.HasVolume(func(volume clustermap.Volume) bool {
+				return volume.HasServer(pair[0]) && volume.HasServer(pair[1])
+			}), "%s shares no volume with %s", pair[0], pair[1])
+		})
+		f.startCreates(5 * time.Millisecond)
+		f.Sleep(3 * time.Second)
+		for _, name := range servers {
+			defer f.DegradeLinks(simulator.Degradation{Source: name, Delay: 700 * time.Millisecond})()
+		}
+		f.Sleep(3 * time.Second)
+		require.NotEmpty(t, lanes)
+		for pair, opened := range lanes {
+			require.Contains(t, [][]rpc.Lane{{rpc.LaneInteractive}, {rpc.LaneInteractive, rpc.LaneLiveness}}, opened, "%v", pair)
+		}
+	})
 }

@@ -23,7 +23,7 @@ var errNoResult = fmt.Errorf("%w: the forwarder has returned no result", storage
 // selectForwarder sets p.forwarder unless p is to be sent directly. It requires appender.mutex.
 func (p *appendAttempt) selectForwarder(now time.Duration) {
 	a := p.appender
-	isPreferred := a.options.AlwaysForwards || p.isForwardingCandidate() && a.congestion.mayForward()
+	isPreferred := a.options.AlwaysForwards || p.isForwardingCandidate() && a.congestion.mayForward(a.runtime.Random, now)
 	if !isPreferred || !p.upload.isBatch() || p != &p.upload.firstAttempt || len(p.calls) < 2 || now < p.target.directUntil {
 		return
 	}

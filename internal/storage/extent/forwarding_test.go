@@ -218,7 +218,28 @@ func TestGatewayForwardsOnlyWhileItsLinkIsCongested(t *testing.T) {
 		require.Greater(t, congested.forwardedShare, 0.95)
 		require.Greater(t, float64(congested.writeCount*8<<10), 0.6*linkBytesPerSecond, "two direct copies permit at most half")
 		restore()
-		require.Zero(t, runWriters(t, c, 20, 2100*time.Millisecond).forwardedShare)
+		require.Zero(t, runWriters(t, c, 20, 3500*time.Millisecond).forwardedShare)
+	})
+}
+
+// Forwarding empties the queue. Whenever all batches go directly, it grows by half a second in each second.
+func TestQueueStaysShortAtARateThatNeedsForwarding(t *testing.T) {
+	const linkBytesPerSecond, writeInterval = 40e6, 275 * time.Microsecond
+	runRing(t, func(c *extenttest.Cluster) {
+		runWriters(t, c, 10, time.Second)
+		c.DegradeLinks(simulator.Degradation{Source: "gateway", ByteCost: time.Second / linkBytesPerSecond})
+		data, longest, settledAt := make([]byte, 8<<10), time.Duration(0), c.Now()+2*time.Second
+		for end := c.Now() + 7*time.Second; c.Now() < end; c.Sleep(writeInterval) {
+			c.Gateway.Go(func() {
+				startedAt := c.Now()
+				_, err := c.Client.Write(bytes.NewReader(data), int64(len(data)), clustermap.ClassStable)
+				if require.NoError(t, err); startedAt >= settledAt {
+					longest = max(longest, c.Now()-startedAt)
+				}
+			})
+		}
+		t.Logf("the longest write took %v", longest)
+		require.Less(t, longest, 100*time.Millisecond)
 	})
 }
 
@@ -241,7 +262,7 @@ func TestOverloadedStorageServersGetFewForwardedAppends(t *testing.T) {
 			runWriters(t, c, 200, 3*time.Second)
 			statistics := c.Client.GetStatistics()
 			t.Logf("%s: %d of %d appends were forwarded", name, statistics.ForwardedCount, statistics.AppendCount)
-			require.Less(t, statistics.ForwardedCount, uint64(20), name)
+			require.Less(t, statistics.ForwardedCount, statistics.AppendCount/10, name)
 		})
 	}
 }
