@@ -45,7 +45,7 @@ A map by hashes, with the keys kept only by their segments, would remove both. I
 
 ## The owner
 
-It needs 60 and 62 µs for each write, against 43 and 38 when empty. **That misses the aim of 1.25 times.** Nothing was changed, and two attempts failed.
+It needs 60 and 62 µs for each write, against 43 and 38 when empty. **That misses the aim of 1.25 times.** At first nothing was changed, and two attempts failed.
 
 | Where the time goes, µs for each write | |
 |---|---|
@@ -61,6 +61,42 @@ A loop of lookups in filters of the same shape takes only 3 to 5 µs, so much of
 | Filters in huge pages | 0 to 40%, as noisy. The fault of such a page takes 5 to 35 ms here, and a takeover would need 24 for each shard |
 
 A filter with one cache line for each key would need a third of the misses, and is a change of the index format.
+
+### One search for all runs
+
+These are from four cores of an AMD EPYC, on tmpfs, with `-values 0 -round 20s`. Other work used the machine's other cores.
+
+**The benchmark had a fault.** An owner selects merges by bytes, and the filled runs had a sixteenth of theirs. So each flush of real entries was merged with sixteen times too many, and chance decided when.
+Merges took 8 to 38% of a full owner's profile. `22c2a533` then had ratios of 1.69, 1.56 and 1.48, and builds with the changes below had 1.86 and 2.2 in rounds with large merges.
+The fill now states the true sizes in its manifests (`eed558d7`). That is no gain of the product, so both rows use it. The figures above may include the same error.
+
+| Full : empty, µs for each write, in the second and third round | First run | Second run | Third run | Ratio |
+|---|---|---|---|---|
+| `22c2a533` | 37.3 : 28.2, 35.0 : 27.2 | 38.7 : 29.7, 35.8 : 27.2 | 38.6 : 30.5, 36.7 : 28.2 | 1.27 to 1.32 |
+| With the three changes | 38.6 : 32.2, 38.8 : 32.0 | 31.4 : 25.8, 30.4 : 25.2 | 36.3 : 30.4, 31.9 : 26.1 | **1.19 to 1.22** |
+
+The runs alternated. The machine's speed changed between them by more than the gain, so only the two figures of one round compare. First rounds, which follow the start, had 1.54 to 1.69 before and 1.49 to 1.57 after.
+
+| Change | Its own gain |
+|---|---|
+| One table for the shard maps a key to the segment and the filter of every run (`0255d3be`) | Finding the segments took 9.8 to 10.7% of a full owner's profile, and now 2.8 to 2.9%. All work on runs fell from 23% to 17 or 18%. Building the table at each flush takes 0.2%, and an empty owner spends 0.9 points more on its runs |
+| A set removes the duplicate hashes of a filter, in place of a sort (`28ab6795`) | 18 ns instead of 81 for each entry that a flush or merge writes. The sort was a sixth of a large merge |
+| A merge samples about 512 entries against the older filters, and not every 16th (`0255d3be`) | Those probes were 8% of large merges. The change was not timed by itself |
+
+The table has four bytes for each pair of a segment and a run, which is about 30 KB for a shard of 14 million entries, and as much again for the filters' parameters. No stored form changed.
+
+**What stands in the way** is 4 to 5 µs in the filters themselves, against 1 µs when empty. Nothing below was kept. The loop probed 16 filters of 450 MB with cold caches, in 3.6 and 3.8 µs.
+
+| Attempt | Result |
+|---|---|
+| Prefetch the filters' parameters, in that loop | 3.4 and 3.5 µs |
+| Also compute all addresses before the first load | 2.8 and 3.1 µs, which is 2% of an owner. It needs a copy of the library's private hash |
+| One load for each filter, the bound of a format with one cache line for each key | 2.0 and 2.1 µs. That is 5% of an owner, for a new stored form with a filter that the library lacks |
+| Huge pages for the whole heap, by `MADV_COLLAPSE` | A quarter off the filters in one run, in which 0.4 of 1.1 GB was collapsed. The owner's total did not fall |
+| Prefetch the memtable's slot of the request ID, and the next call of a batch | A batch's decoding fell from 4.9 to 4.1% at 20,000 creates/s. Its whole handling took 30.8 and 31.6%, against 31.5 and 31.2% |
+| Less work for the garbage collector | It has under 0.5% of the profile, since filters hold no pointer |
+
+Under creates, replaces or lookups at 20,000 to 40,000/s with TLS, no function has over 8% of an owner's profile. The largest are the memtables' slots and the filters.
 
 ## Takeovers
 

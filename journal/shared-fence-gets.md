@@ -22,6 +22,9 @@ These are simulated, with gets of 1.4 ms, as measured on those machines (`go tes
 | 10,000; 2,500; 10 ms | 3.6; 3.6 | 14.6; 14.7 | 2.2; 2.2 |
 | The first, when puts stall for 1 s | | | 2.2; 2.1, and the slowest 2.8; 8.3 |
 
+On loopback, with four cores, TLS, tmpfs and 10,500 operations/s of `steady`, three alternating runs showed no cost. A create's median was 8.3, 7.2 and 8.2 ms before, and 6.7, 7.6 and 7.3 after.
+A GET's was 2.1, 1.6 and 2.0, and then 1.5, 1.8 and 1.8. The owner took 48, 43 and 46 µs for each write, and then 38, 40 and 40. The count of segments did not change beyond its noise.
+
 ## The owner's other calls
 
 These are one owner's calls a second in the same run, beside 7,500 batches from gateways. None was found that nothing needs.
