@@ -218,12 +218,16 @@ check_move() {
 check_reserve() {
 	check_case reserve pass
 	local mutant
-	for mutant in ANSWER_UNPROTECTED ANY_TWO_SERVERS CHECK_ONLY_ASKS_RESERVE ONLY_CURRENT_RESERVE ONLY_PROTECTED_RESERVE; do
+	for mutant in ANY_TWO_SERVERS CHECK_ONLY_ASKS_RESERVE ONLY_CURRENT_LISTS ONLY_PROTECTED_LISTS; do
 		check_case reserve holds_acknowledged_writes "MUTANT_$mutant"
 	done
-	# What the reserve gains, and what it costs.
-	check_case reserve 'protected<position' PROBE_ANSWER_WITHOUT_PRIMARY
-	check_case reserve has_no_new_wait PROBE_ONLY_PRIMARY_ANSWERS
+	check_case reserve has_two_records MUTANT_ANSWER_UNPROTECTED
+	check_case reserve tolerates_three_silent MUTANT_NO_FALLBACK
+	# What the fallback costs, and what holds for an owner that has not used the snapshot's map.
+	check_case reserve has_no_new_wait PROBE_START_BESIDE_HALF
+	check_case reserve holds_acknowledged_writes PROBE_OWNER_LAGS
+	check_case reserve holds_acknowledged_writes PROBE_OWNER_SKIPS_A_MAP
+	check_large_case reserve pass PROBE_OWNER_LAGS PROBE_OWNER_SKIPS_A_MAP ONLY_TWO_RECORDS
 }
 
 check_role() {

@@ -1,98 +1,114 @@
 /*
- * A design that is not built: a reserve list of witnesses, in place of unprotected answers. See journal/unprotected-answers.md.
+ * The quorums of a round and of a check, with the reserve witness and changes of the lists (R35). See docs/protocols/witnesses.md.
  *
  * The backend is a sequence of puts, each a map or a batch, and a rollback keeps any prefix. A record is the highest position that a witness has seen.
- * Servers 0 to 2 are the primary list. Map 0 has no reserve, as before the cluster version is raised. Map 1 names servers 3 to 5, and map 2 servers 5 to 7.
  * Each server is on its own host, and may be silent in any call. A set of servers is a bit mask.
- * rollback.pml covers the boots, the waivers and the order of the calls.
+ *
+ *   Map  Witnesses  Fallback list
+ *   0    0 to 4     none            before cluster version 13
+ *   1    0 to 4     0 to 5
+ *   2    1 to 5     1 to 6          server 0 has left
+ *   3    3 to 6     3 to 6          four servers remain, so any two are a quorum
+ *
+ * The counted exceptions are omitted, since they have no guarantee. rollback.pml covers the boots, the waivers and the order of the calls.
  */
 
 #define LAST_POSITION 4
-#define LAST_MAP 2
-#define SERVER_COUNT 8
+#define LAST_MAP 3
+#define SERVER_COUNT 7
+#define ALL_SERVERS 127
 
-#define PRIMARY 7
-#define get_reserve(map) ((map) == 0 -> 0 : ((map) == 1 -> 56 : 224))
-/* Each list has three servers, so a majority is any two. */
-#define has_two(set) (((set) & ((set) - 1)) != 0)
-#define has_majority(list) has_two(responsive & (list))
+#define get_witnesses(map) ((map) <= 1 -> 31 : ((map) == 2 -> 62 : 120))
+#define get_fallback(map) ((map) == 0 -> 0 : ((map) == 1 -> 63 : ((map) == 2 -> 126 : 120)))
 
 byte position, map_at[LAST_POSITION + 1], record[SERVER_COUNT];
-/* The last position that a successful round has covered, and the last one that was answered. */
-byte protected, acknowledged;
+/* The last position that a successful round has covered, the map of that round, and the last position that was answered. */
+byte protected, protected_map, acknowledged;
+hidden byte size[ALL_SERVERS + 1];
 
-#define current_map map_at[position]
-#define protected_map map_at[protected]
-
-/* A snapshot may end at any map from the protected one on, and its check reads that map's reserve. */
-#ifdef MUTANT_ONLY_CURRENT_RESERVE
-#define has_reserves has_majority(get_reserve(current_map))
-#elif defined(MUTANT_ONLY_PROTECTED_RESERVE)
-#define has_reserves has_majority(get_reserve(protected_map))
-#elif defined(MUTANT_ANY_TWO_SERVERS)
-#define has_reserves has_two(responsive)
+#define has_majority(set, map) (2 * size[(set) & get_witnesses(map)] > size[get_witnesses(map)])
+#ifdef MUTANT_ANY_TWO_SERVERS
+#define has_write_quorum(set, map) (size[set] >= 2)
+#elif defined(MUTANT_NO_FALLBACK)
+#define has_write_quorum(set, map) has_majority(set, map)
 #else
-#define has_reserves (has_majority(get_reserve(protected_map)) && has_majority(get_reserve(current_map)))
+#define has_write_quorum(set, map) (has_majority(set, map) || has_fallback_quorum(set, map))
 #endif
+#define has_fallback_quorum(set, map) (size[(set) & get_fallback(map)] >= (size[get_fallback(map)] < 6 -> 2 : 3))
 
+#define has_half(set, map) (2 * size[(set) & get_witnesses(map)] >= size[get_witnesses(map)])
 #ifdef MUTANT_CHECK_ONLY_ASKS_RESERVE
-#define has_check_quorum(map) has_majority(PRIMARY)
+#define has_check_quorum(set, map) has_half(set, map)
 #else
-#define has_check_quorum(map) (has_majority(PRIMARY) && ((map) == 0 || has_majority(get_reserve(map))))
+#define has_check_quorum(set, map) (has_half(set, map) && !has_fallback_quorum(ALL_SERVERS & ~(set), map))
 #endif
 
-/* Further records could only refute more, so a round reaches two servers of a list or none. */
-inline select_pair(first) {
-	if
-	:: responsive = responsive | 3 << first
-	:: responsive = responsive | 5 << first
-	:: responsive = responsive | 6 << first
-	:: skip
-	fi
-}
+/* A snapshot may end at any map from the protected one on, and its check reads that map's lists. */
+#ifdef MUTANT_ONLY_CURRENT_LISTS
+#define is_required(map) ((map) == owner_map)
+#elif defined(MUTANT_ONLY_PROTECTED_LISTS)
+#define is_required(map) ((map) == protected_map)
+#elif defined(PROBE_OWNER_SKIPS_A_MAP)
+#define is_required(map) ((map) == protected_map || (map) == owner_map)
+#else
+#define is_required(map) ((map) >= protected_map && (map) <= owner_map)
+#endif
 
 active proctype run_cluster() {
-	byte responsive, server, snapshot;
-	bool holds_acknowledged_writes, has_no_new_wait;
+	byte responsive, index, snapshot, owner_map;
+	bool is_recorded, holds_acknowledged_writes, has_two_records, tolerates_three_silent, has_no_new_wait;
+	d_step {
+		for (index : 1 .. ALL_SERVERS) { size[index] = size[index >> 1] + (index & 1) };
+		index = 0
+	}
 	do
 	:: d_step { position < LAST_POSITION -> position++; map_at[position] = map_at[position - 1] }
-	:: d_step { position < LAST_POSITION && current_map < LAST_MAP -> position++; map_at[position] = map_at[position - 1] + 1 }
+	:: d_step { position < LAST_POSITION && map_at[position] < LAST_MAP -> position++; map_at[position] = map_at[position - 1] + 1 }
 	:: atomic { /* A round. */
 		protected < position ->
-		if
-		:: select_pair(0)
-		:: select_pair(3); select_pair(5)
-		fi;
-		if
-		:: has_majority(PRIMARY) || has_reserves ->
-			protected = position;
-			for (server : 0 .. SERVER_COUNT - 1) { record[server] = ((responsive >> server & 1) -> position : record[server]) }
-		:: else
-		fi;
-#ifdef PROBE_ANSWER_WITHOUT_PRIMARY
-		assert(protected < position || has_majority(PRIMARY));
+		owner_map = map_at[position];
+#ifdef PROBE_OWNER_LAGS
+		select(owner_map : protected_map .. map_at[position]);
 #endif
+		select(responsive : 0 .. ALL_SERVERS);
+		d_step {
+			is_recorded = true;
+			for (index : 0 .. LAST_MAP) { is_recorded = is_recorded && (!is_required(index) || has_write_quorum(responsive, index)) };
+			/* Three silent servers stop no round, while two remain. */
+			tolerates_three_silent = is_recorded || protected_map == 0 || size[responsive] < SERVER_COUNT - 3 || size[responsive & get_fallback(owner_map)] < 2;
+			assert(tolerates_three_silent);
+			if
+			:: is_recorded ->
+				protected = position; protected_map = owner_map;
+				for (index : 0 .. SERVER_COUNT - 1) { record[index] = ((responsive >> index & 1) -> position : record[index]) }
+			:: else /* The records of a failed round could only refute more. */
+			fi;
 #ifdef MUTANT_ANSWER_UNPROTECTED
-		acknowledged = position;
+			acknowledged = position;
 #else
-		acknowledged = protected;
+			acknowledged = protected;
 #endif
-		responsive = 0; server = 0
+			responsive = 0; index = 0; owner_map = 0; is_recorded = false; tolerates_three_silent = false
+		}
 	}
 	:: atomic { /* A rollback, and the check of its boot. */
 		select(snapshot : 0 .. position);
-		/* In the worst case, exactly those servers answer that do not refute the snapshot. */
-		for (server : 0 .. SERVER_COUNT - 1) { responsive = responsive | (record[server] <= snapshot) << server };
-#ifdef PROBE_ONLY_PRIMARY_ANSWERS
-		responsive = responsive & PRIMARY;
+		d_step {
+			/* In the worst case, exactly those servers answer that do not refute the snapshot. */
+			for (index : 0 .. SERVER_COUNT - 1) { responsive = responsive | (record[index] <= snapshot) << index };
+			/* A start asks every server. So whatever map an owner has used, a loss needs two silent ones. */
+			has_two_records = snapshot >= acknowledged || size[responsive] <= SERVER_COUNT - 2;
+			assert(has_two_records);
+#ifndef ONLY_TWO_RECORDS
+			holds_acknowledged_writes = !has_check_quorum(responsive, map_at[snapshot]) || snapshot >= acknowledged;
+			assert(holds_acknowledged_writes);
 #endif
-		holds_acknowledged_writes = !has_check_quorum(map_at[snapshot]) || snapshot >= acknowledged;
-		assert(holds_acknowledged_writes);
-#ifdef PROBE_ONLY_PRIMARY_ANSWERS
-		has_no_new_wait = !has_majority(PRIMARY) || has_check_quorum(map_at[snapshot]);
-		assert(has_no_new_wait);
+#ifdef PROBE_START_BESIDE_HALF
+			has_no_new_wait = !has_half(responsive, map_at[snapshot]) || has_check_quorum(responsive, map_at[snapshot]);
+			assert(has_no_new_wait);
 #endif
-		responsive = 0; server = 0; snapshot = 0; holds_acknowledged_writes = false; has_no_new_wait = false
+			responsive = 0; index = 0; snapshot = 0; holds_acknowledged_writes = false; has_two_records = false; has_no_new_wait = false
+		}
 	}
 	od
 }
