@@ -43,7 +43,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Restores from an archive](archive-restores.md)
 - [Recovery is a command on stopped disks](explicit-recovery.md)
 - [One verdict on the evidence of a rollback](rollback-evidence.md)
-- [Unprotected answers: a design that is not built](unprotected-answers.md)
+- [Unprotected answers: a reserve witness](unprotected-answers.md)
 
 ## Index and listings
 

@@ -276,16 +276,17 @@ func (t *term) protectChange() error {
 	return nil
 }
 
-// protectRequestedChange is protectChange, and also fails after a failed round (R35). P5 covers the requests
-// for buckets, and an operator needs drains to replace dead witnesses, so those continue.
+// protectRequestedChange is protectChange, and also fails after a failed round (R35). An operator needs drains to replace dead witnesses, so those continue.
 func (t *term) protectRequestedChange(kind controllerrpc.ChangeKind) error {
-	exemptKinds := []controllerrpc.ChangeKind{
-		controllerrpc.CreateBucket, controllerrpc.DeleteBucket, controllerrpc.DrainServer, controllerrpc.CancelDrain, controllerrpc.DeclareLost,
-	}
-	if t.dependencies.LogWitnesses == nil || slices.Contains(exemptKinds, kind) {
+	witnesses := t.dependencies.LogWitnesses
+	if witnesses == nil || kind == controllerrpc.DrainServer || kind == controllerrpc.CancelDrain || kind == controllerrpc.DeclareLost {
 		return t.protectChange()
 	}
-	if err := t.dependencies.LogWitnesses.RequireRound(); err != nil {
+	runRound := witnesses.RequireRound
+	if kind == controllerrpc.CreateBucket || kind == controllerrpc.DeleteBucket { // P5 covers those.
+		runRound = witnesses.ProtectChange
+	}
+	if err := runRound(); err != nil {
 		return fmt.Errorf("%w: confirm the change: %w", object.ErrUnavailable, err)
 	}
 	return t.confirmChange()

@@ -52,7 +52,7 @@ func (f *rollbackFixture) waitForDeletedKey() error {
 
 func TestStatusHasTheErrorOfASealUntilItSucceeds(t *testing.T) {
 	t.Parallel()
-	runRollbackFixture(t, 1, 5, func(f *rollbackFixture) {
+	runRollbackFixture(t, 1, 6, func(f *rollbackFixture) {
 		absent := f.restartWithoutTwoLogWitnesses()
 		f.Sleep(10 * time.Second)
 		require.Contains(t, f.readSealErrors(), "tenure witness waive")
@@ -62,10 +62,10 @@ func TestStatusHasTheErrorOfASealUntilItSucceeds(t *testing.T) {
 	})
 }
 
-func TestKeysAreServedAfterAPowerLossWithoutTwoOfFiveStorageServers(t *testing.T) {
+func TestKeysAreServedAfterAPowerLossWithoutTwoOfSixStorageServers(t *testing.T) {
 	t.Parallel()
 	var violation error
-	runRollbackFixture(t, 1, 5, func(f *rollbackFixture) {
+	runRollbackFixture(t, 1, 6, func(f *rollbackFixture) {
 		f.restartWithoutTwoLogWitnesses()
 		violation = f.waitForDeletedKey()
 	})

@@ -28,9 +28,13 @@ type rollbackFixture struct {
 
 // runRollbackFixture stores the object "key" before it calls test.
 func runRollbackFixture(t *testing.T, seed uint64, storageCount int, test func(*rollbackFixture)) {
-	scenario := Scenario{
-		BackendModel: backend.ModelOrdered, BackendCount: 3, GatewayCount: 2, MetadataCount: 2, StorageCount: storageCount, Options: role.GetDefaultOptions(),
-	}
+	runRollbackScenario(t, seed, Scenario{StorageCount: storageCount}, test)
+}
+
+// runRollbackScenario is runRollbackFixture for further fields of scenario.
+func runRollbackScenario(t *testing.T, seed uint64, scenario Scenario, test func(*rollbackFixture)) {
+	scenario.BackendModel, scenario.Options = backend.ModelOrdered, role.GetDefaultOptions()
+	scenario.BackendCount, scenario.GatewayCount, scenario.MetadataCount = 3, 2, 2
 	scenario.Options.Controller.ShardCount = 2
 	require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		c := startCluster(s, scenario, slog.New(slog.DiscardHandler))
@@ -99,7 +103,7 @@ func TestServerThatPausesBeforeItsWitnessesAnswerAcknowledgesNoLostCommit(t *tes
 	for name, request := range requests {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runRollbackFixture(t, 1, 3, func(f *rollbackFixture) {
+			test := func(f *rollbackFixture) {
 				f.cutLinks([]string{f.owner.name}, f.listAddresses(roleStorage), false)
 				snapshot, gateway, result := f.takeBackendSnapshot(), f.writer.gateway, errNoResponse
 				f.writer.process.Go(func() { result = request.send(gateway) })
@@ -119,7 +123,9 @@ func TestServerThatPausesBeforeItsWitnessesAnswerAcknowledgesNoLostCommit(t *tes
 				if result == nil {
 					require.NoError(t, f.callGateway(f.reader, recoveryTimeout, request.check), "the request was acknowledged")
 				}
-			})
+			}
+			runRollbackFixture(t, 1, 3, test)
+			runRollbackScenario(t, 1, Scenario{StorageCount: 3, UpgradesCluster: true}, test) // Its failed round releases the answer.
 		})
 	}
 }
@@ -156,7 +162,7 @@ func TestDeleteJustBeforeARollbackAndAPowerLossOutlastsAFaultOfOneWitness(t *tes
 // One holder of the copies returns to a snapshot, which it cannot notice. The other servers start after the seal has read it.
 func TestSealAwaitsIntactLogWitnessesBesideOneWithAnOldJournal(t *testing.T) {
 	t.Parallel()
-	runRollbackFixture(t, 1, 5, func(f *rollbackFixture) {
+	runRollbackFixture(t, 1, 6, func(f *rollbackFixture) {
 		servers := f.listNodes(roleStorage)
 		for _, n := range servers {
 			n.takeSnapshot()

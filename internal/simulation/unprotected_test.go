@@ -9,7 +9,6 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -64,21 +63,18 @@ func TestDrainWithoutWitnessesSucceedsAndIsCounted(t *testing.T) {
 // Every witness returns with its disk, and none has heard of the delete.
 func TestDeleteDuringAStallOfAllWitnessesIsRefusedOrOutlastsARollback(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runRollbackFixture(t, 1, 3, func(f *rollbackFixture) {
-		for _, n := range f.listNodes(roleStorage) {
-			n.process.Pause()
-		}
+		f.stallAllWitnesses(nil)
 		snapshot := f.takeBackendSnapshot()
-		if f.callGateway(f.writer, recoveryTimeout, deleteKey) != nil {
+		if err := f.callGateway(f.writer, recoveryTimeout, deleteKey); err != nil {
+			require.ErrorIs(t, err, object.ErrUnavailable)
 			return
 		}
 		f.cutAllPower(nil)
 		f.Sleep(time.Second)
 		f.restartOnSnapshot(snapshot)
 		if f.waitForAllShards(f.successor) {
-			violation = f.callGateway(f.reader, recoveryTimeout, checkKeyIsDeleted)
+			require.NoError(t, f.callGateway(f.reader, recoveryTimeout, checkKeyIsDeleted))
 		}
 	})
-	knownissue.Check(t, 1310, violation)
 }

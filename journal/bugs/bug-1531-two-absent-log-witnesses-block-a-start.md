@@ -13,4 +13,4 @@ It also shows after an orderly stop of all nodes, and after 30 s without a reque
 
 **What holds.** No write is lost. The status [names the servers](bug-1532-status-hides-a-failing-seal.md), and `tenure witness waive` ended the outage at once.
 
-**Test.** `TestKeysAreServedAfterAPowerLossWithoutTwoOfFiveStorageServers` is marked as expected to fail.
+**Test.** `TestKeysAreServedAfterAPowerLossWithoutTwoOfSixStorageServers` is marked as expected to fail.

@@ -21,7 +21,7 @@ func init() {
 		newMutant(35, "no read follows the round of a change", "controller/term.go",
 			"_, _, err := mapstore.ReadHighestBallot(t.dependencies.Backend); err != nil", "err := error(nil); err != nil").
 			setTest(simulationPackage, "TestChangeIsNotAcknowledgedAfterARollbackOfItsProposalOrPublication"),
-		newMutant(35, "a change succeeds after a failed round", "cluster/witness/commit.go", "if len(hosts) > 1 {", "if false {").
+		newMutant(35, "a change succeeds after a failed round", "cluster/witness/commit.go", "if rollback.SpansHosts(result.silent) {", "if false {").
 			setTest(simulationPackage, "TestAdministrativeChangeFailsWhileItsSilentWitnessesSpanTwoHosts"),
 		newMutant(59, "a map is published before its round", "cluster/mapstore/writer.go", "ended.Wait(sched.Forever)", "ended.Wait(0)").
 			setTest(simulationPackage, "TestGatewayAdoptsNoMapThatARollbackHasLost"),
@@ -54,7 +54,7 @@ func init() {
 	registerDirected(mapTest, newMutant(35, "a round observes the puts that end during it", rounds,
 		"if l.statistics.RoundCount++;", "coveredPrefix = l.writtenPrefix\n\tif l.statistics.RoundCount++;"))
 	for _, m := range []mutant{
-		newMutant(35, "no round follows a seal", copies, "s.witnesses.RecordChange()", ""),
+		newMutant(35, "no round follows a seal", copies, "s.witnesses.ProtectChange()", "error(nil)"),
 		newMutant(35, "a seal reads no copy", "metadata/commitlog/seal.go", "err != nil || hasSameBoots ||", "err != nil || true || hasSameBoots ||"),
 		newMutant(35, "a seal leaves the gaps below the highest batch", copies, "sequence < highest.ReplayStart", "sequence < highest.Sequence"),
 		newMutant(35, "a seal ignores silent witnesses", copies, "err != nil && !s.precedesLoss", "false && err != nil"),

@@ -11,13 +11,21 @@ import (
 	"tenure/internal/tools/s3client"
 )
 
+// Those answers wait until the dead witnesses are waived.
 func TestReportsOfAnswersThatNoWitnessesHaveProtected(t *testing.T) {
 	f := createFixture(t, localcluster.Options{MetadataServers: 1}).start()
 	metadata := f.scrape("metadata")
-	for _, name := range []string{"storage-1", "storage-2"} {
+	deadNames := []string{"storage-1", "storage-2"}
+	for _, name := range deadNames {
 		f.FindProcess(name).Kill()
 	}
-	require.Equal(t, map[int]int{http.StatusNoContent: 5}, f.startRequests(5, s3client.Request{Method: http.MethodDelete, Key: "absent"})())
+	countStatuses := f.startRequests(5, s3client.Request{Method: http.MethodDelete, Key: "absent"})
+	time.Sleep(500 * time.Millisecond)
+	require.Equal(t, metadata["tenure_metadata_unprotected_answers_total"], f.scrape("metadata")["tenure_metadata_unprotected_answers_total"])
+	waiver, err := f.GetAdminClient().PlanWaiver(deadNames)
+	require.NoError(t, err)
+	require.NoError(t, f.GetAdminClient().ApplyWaiver(waiver))
+	require.Equal(t, map[int]int{http.StatusNoContent: 5}, countStatuses())
 	f.requireIncrease("metadata", metadata, bounds{"tenure_metadata_unprotected_answers_total": expectAtLeast(5)})
 	require.GreaterOrEqual(t, f.GetAdminClient().ReadStatus().FindNode("metadata-1").Metadata.UnprotectedAnswers, uint64(5))
 }

@@ -31,6 +31,7 @@ type Backend interface {
 type ClusterWitnesses interface {
 	CountWitnesses(current *clustermap.Map) int
 	RecordChange()
+	ProtectChange() error
 	RequireRound() error
 	GetUnprotectedCount() uint64
 	VerifyBackend() (waivedNames []string, err error)

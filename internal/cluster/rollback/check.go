@@ -177,35 +177,36 @@ func namesBoots(observation *backendrpc.Observation, replicas []backendclient.Re
 	return hasQuorumMember
 }
 
-// ListAwaitedWitnesses returns the silent witnesses of the first list without a quorum, or nil.
-func (e *Evidence) ListAwaitedWitnesses(waivedNames []string) (silentNames []string, witnessCount int) {
+// ListAwaitedWitnesses returns the silent witnesses of the first list without a quorum, or nil. requirement describes that quorum.
+func (e *Evidence) ListAwaitedWitnesses(waivedNames []string) (silentNames []string, requirement string) {
 	hasAnswered := func(witness clustermap.Node) bool {
 		return slices.ContainsFunc(e.Records, func(record Record) bool { return record.Source == SourceStorage && record.NodeName == witness.Name })
 	}
+	isWaived := func(witness clustermap.Node) bool {
+		return slices.Contains(waivedNames, witness.Name) && !hasAnswered(witness)
+	}
 	for _, witnesses := range e.WitnessLists {
-		witnesses = slices.DeleteFunc(slices.Clone(witnesses), func(witness clustermap.Node) bool {
-			return slices.Contains(waivedNames, witness.Name) && !hasAnswered(witness)
-		})
+		witnesses = slices.DeleteFunc(slices.Clone(witnesses), isWaived)
 		silent := slices.DeleteFunc(slices.Clone(witnesses), hasAnswered)
-		// The loss of one host must not block a start, even if it has most witnesses (P5).
-		spansHosts := slices.ContainsFunc(silent, func(witness clustermap.Node) bool { return witness.Host != silent[0].Host })
-		if spansHosts && !quorum.CountVotes(witnesses, hasAnswered).IntersectsEveryMajority() {
-			for _, witness := range silent {
-				silentNames = append(silentNames, witness.Name)
-			}
-			return silentNames, len(witnesses)
+		if SpansHosts(silent) && !quorum.CountVotes(witnesses, hasAnswered).IntersectsEveryMajority() {
+			return ListNames(silent), fmt.Sprintf("at least half of %d", len(witnesses))
 		}
 	}
-	return nil, 0
+	silent := slices.DeleteFunc(slices.Clone(e.Fallback), func(witness clustermap.Node) bool { return hasAnswered(witness) || isWaived(witness) })
+	names := ListNames(silent)
+	if SpansHosts(silent) && e.Fallback.HasQuorum(func(name string) bool { return slices.Contains(names, name) }) {
+		return names, fmt.Sprintf("more than %d of %d", len(e.Fallback)-len(silent), len(e.Fallback))
+	}
+	return nil, ""
 }
 
 func (e *Evidence) checkQuorums(waivedNames []string) error {
-	names, witnessCount := e.ListAwaitedWitnesses(waivedNames)
+	names, requirement := e.ListAwaitedWitnesses(waivedNames)
 	if names == nil {
 		return nil
 	}
-	return fmt.Errorf("waiting for at least half of %d storage servers to confirm that the backend disks are current (no answer: %s); start those. "+
-		"If they stay down, and no backend disk was rolled back, run 'tenure witness waive %s'", witnessCount, strings.Join(names, ", "), strings.Join(names, " "))
+	return fmt.Errorf("waiting for %s storage servers to confirm that the backend disks are current (no answer: %s); start those. "+
+		"If they stay down, and no backend disk was rolled back, run 'tenure witness waive %s'", requirement, strings.Join(names, ", "), strings.Join(names, " "))
 }
 
 func checkForeignDisks(classes DiskClasses, disks *identity.Positions) error {

@@ -11,7 +11,8 @@
 //
 // Any one node that answers can refuse the backend. Evidence that no node contradicts confirms it only with one of these:
 //
-//   - A quorum of the witnesses: half of them, since a commit awaits most. All but those of one host also suffice, as P5 requires.
+//   - A quorum of the witnesses: half of them, since a commit awaits most, and so many that the silent ones are no quorum of the FallbackList.
+//     All but those of one host also suffice, as P5 requires.
 //   - A running metadata server that has used the same boots, and so has verified them. A running replica loses no write.
 //   - A quorum of the witnesses that remain after a waiver. Each boot under check must carry that waiver.
 //

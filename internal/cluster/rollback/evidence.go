@@ -67,6 +67,7 @@ func (r *Record) isCompatibleWith(current *clustermap.Map) bool {
 type Evidence struct {
 	// WitnessLists holds each list of witnesses of which a commit awaits a majority.
 	WitnessLists [][]clustermap.Node
+	Fallback     FallbackList
 	Records      []Record
 	// Members holds the positions of the running metadata servers.
 	Members []identity.NodePosition

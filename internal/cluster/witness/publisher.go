@@ -96,7 +96,7 @@ type Publisher struct {
 	wake     sched.Signal
 	// isDeclined means that the last round found no map, or only witnesses that cannot record yet.
 	isDeclined atomic.Bool
-	// hasReachedMajorities means that most witnesses have recorded a round. Until then, this server confirms no boot to a running member.
+	// hasReachedMajorities means that a round has succeeded. Until then, this server confirms no boot to a running member.
 	hasReachedMajorities atomic.Bool
 	// unprotectedCount counts the seals and changes that have continued after a failed round.
 	unprotectedCount atomic.Uint64
@@ -105,6 +105,8 @@ type Publisher struct {
 	finished                    sched.Condition
 	failures                    failureSet
 	listed                      atomic.Pointer[witnessList]
+	usedLists                   listHistory
+	waivers                     waiverCache
 	// records holds the last *Record of each witness by name, so that a refusal outlasts the witness's process.
 	records sync.Map
 	// announcedPeers holds the last rpc.Peer that each storage server has announced, by name.
@@ -115,9 +117,9 @@ type Publisher struct {
 type witnessList struct {
 	witnessLists
 	source *clustermap.Map
-	// peers is the union of the lists of which a start needs a quorum.
+	// peers is the union of the lists of which a round first awaits a majority.
 	peers []rpc.Peer
-	// recorded is nil, or holds the observations that most of each such list have stored for a commit. A restart of a witness makes a new map.
+	// recorded is nil, or holds the observations that a quorum has stored for a commit. A restart of a witness makes a new map.
 	recorded atomic.Pointer[map[backendrpc.Observation]bool]
 }
 
@@ -145,11 +147,11 @@ func StartPublisher(ctx context.Context, dependencies PublisherDependencies) *Pu
 			round, interval, isDeclined := p.startedCount.Add(1), exchangeInterval, true
 			if current := p.Watcher.GetMap(); current != nil {
 				request := &ExchangeRequest{Incarnation: p.GetIncarnation(), Observations: p.Client.ListObservations()}
-				listed := p.getWitnessList(current)
-				var hasRecorded func(rpc.Peer) bool
-				if hasRecorded, isDeclined = p.exchangeObservations(listed, request, callTimeout); listed.hasMajorities(hasRecorded) {
+				result := p.exchangeObservations(p.getWitnessList(current), request, callTimeout)
+				if isDeclined = result.isDeclined; result.isRecorded {
 					p.hasReachedMajorities.Store(true)
 				}
+				p.refreshWaivers(mustHoldAnswers(current, result.silent, nil))
 				interval = max(interval, time.Duration(len(current.Members))*intervalPerMember)
 			}
 			p.isDeclined.Store(isDeclined)
@@ -188,51 +190,4 @@ func (p *Publisher) getWitnessList(current *clustermap.Map) *witnessList {
 		p.listed.Store(listed)
 	}
 	return listed
-}
-
-// exchangeObservations returns once most witnesses of both lists have recorded the observations, or all that are not silent have answered.
-// isDeclined means that some have answered, and none has recorded them.
-func (p *Publisher) exchangeObservations(listed *witnessList, request *ExchangeRequest, timeout time.Duration,
-) (hasRecorded func(rpc.Peer) bool, isDeclined bool) {
-	current, witnesses := listed.source, listed.peers
-	request.MapVersion = current.Version
-	var pendingCount, answeredCount atomic.Int64
-	var recordedMask atomic.Uint64 // It has one bit for each index of witnesses.
-	hasRecorded = func(peer rpc.Peer) bool { return recordedMask.Load()&(1<<slices.Index(witnesses, peer)) != 0 }
-	endpoint, progress := p.selectEndpoint(listed), p.Endpoint.Runtime.NewSignal()
-	for index, peer := range witnesses {
-		isAwaited := endpoint.GetHealth(peer).IsResponsive() || endpoint == p.relaying && endpoint.GetHealth(peer).IsReachable()
-		if request.IsForCommit {
-			maySend, hasFailed := p.failures.startCall(peer)
-			if isAwaited = isAwaited && !hasFailed; !maySend {
-				continue
-			}
-		}
-		if isAwaited {
-			pendingCount.Add(1)
-		}
-		exchange.Send(endpoint, peer, timeout, request, func(reply *ExchangeReply, err error) {
-			if request.IsForCommit {
-				p.failures.finishCall(peer, err)
-			}
-			if err == nil {
-				answeredCount.Add(1)
-			}
-			// A process that the map does not list may have run across a restore, and would stop the restored cluster.
-			if err == nil && reply.BootID == current.FindStorageServer(peer.Name).BootID {
-				p.Client.AdoptObservations(reply.Observations)
-			}
-			if err == nil && reply.IsRecorded {
-				recordedMask.Or(1 << index)
-			}
-			if isAwaited {
-				pendingCount.Add(-1)
-			}
-			progress.Notify()
-		})
-	}
-	for pendingCount.Load() > 0 && !listed.hasMajorities(hasRecorded) {
-		progress.Wait(sched.Forever)
-	}
-	return hasRecorded, recordedMask.Load() == 0 && answeredCount.Load() > 0
 }

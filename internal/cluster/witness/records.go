@@ -72,7 +72,8 @@ func (p *Publisher) collectEvidence(current *clustermap.Map) *rollback.Evidence 
 // may be rolled back too. An exchange does not return those of a witness that has restarted, and that cannot register while the backend is down.
 func (p *Publisher) collectWitnessRecords(current *clustermap.Map, members ...rpc.Peer) *rollback.Evidence {
 	listed := p.getWitnessList(current)
-	witnesses := slices.Concat(listed.peers, p.listOtherAddresses(listed.peers))
+	witnesses := listed.listPeers(current)
+	witnesses = append(witnesses, p.listOtherAddresses(witnesses)...)
 	evidence, records := listed.newEvidence(current), fetchRecords(p.relaying, getRecord, slices.Concat(witnesses, members))
 	addRecords(evidence, rollback.SourceStorage, witnesses, records[:len(witnesses)])
 	addRecords(evidence, rollback.SourceOther, members, records[len(witnesses):])

@@ -134,8 +134,8 @@ func (s *Server) addObservations(received []backendrpc.Observation) (observation
 
 // saveObservations returns once the disk has the first requiredCount calls of addObservations. Concurrent callers share a write.
 func (s *Server) saveObservations(current *clustermap.Map, requiredCount uint64) error {
-	if !s.lock.Acquire(1, callTimeout) {
-		return fmt.Errorf("%w: a write of the observations has taken more than %s", rpc.ErrOverloaded, callTimeout)
+	if !s.lock.Acquire(1, requiredRoundTimeout) {
+		return fmt.Errorf("%w: a write of the observations has taken more than %s", rpc.ErrOverloaded, requiredRoundTimeout)
 	}
 	defer s.lock.Release(1)
 	if s.savedCount >= requiredCount {

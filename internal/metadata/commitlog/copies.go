@@ -16,7 +16,9 @@ const copyPutConcurrency = 16
 // alone would leave that map. As in R4, the read fails if such a rollback has preceded the round. It also reports whether the replicas have run since
 // highest was closed. They have then lost no batch, and so neither has any earlier read of the seal. One call does both, since each waits on a saturated link.
 func (s *seal) protectEnd(highest *header) (hasSameBoots bool, err error) {
-	s.witnesses.RecordChange()
+	if err := s.witnesses.ProtectChange(); !s.precedesLoss && err != nil {
+		return false, err
+	}
 	return s.witnesses.MatchesBootToken(getPartition(s.incarnation), highest.Boots)
 }
 

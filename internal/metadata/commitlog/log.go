@@ -41,6 +41,8 @@ type Options struct {
 	OverlapDelay time.Duration
 	// RecordCommit, if set, runs a round of the cluster witnesses of current (R35), which is nil without LogWitnesses. It blocks for a bounded time.
 	RecordCommit func(incarnation clustermap.IncarnationID, current *clustermap.Map) (isRecorded bool)
+	// ProtectCommit is set with RecordCommit, and replaces it for a round on which answers wait. After an error they wait for another call.
+	ProtectCommit func(incarnation clustermap.IncarnationID, current *clustermap.Map) (isRecorded bool, err error)
 	// LogWitnesses, if set, spares most batches that round. It requires RecordCommit.
 	LogWitnesses *logwitness.Client
 }
@@ -62,7 +64,7 @@ type Statistics struct {
 	FenceCheckCount   uint64
 	WaiterCount       int
 	// UnprotectedCount counts the waiters of batches that were released without protection, and such seals and changes of the whole process (R35).
-	// RoundCount counts the calls of RecordCommit.
+	// RoundCount counts the calls of RecordCommit and ProtectCommit.
 	UnprotectedCount, RoundCount uint64
 	// CommitLatency is the recent mean time of a put plus a fence get.
 	CommitLatency time.Duration

@@ -27,7 +27,7 @@ type protection struct {
 	observed           uint64
 	observedMapVersion clustermap.Version
 	observedTime       time.Duration
-	// attempted is the last batch whose put any finished round has followed.
+	// attempted is the last batch whose put a round has followed that has succeeded, or after which answers may go out unprotected.
 	attempted uint64
 	// protected is the highest n such that each of the batches 1..n is put, and is observed or copied.
 	protected uint64
@@ -114,30 +114,31 @@ func (l *Log) sendCopy(closed *pendingBatch, selection *logwitness.Selection, re
 	})
 }
 
-// isAwaitingCopy reports whether a pending copy would protect the first unreleased batch. It requires l.mutex.
-func (l *Log) isAwaitingCopy() bool {
-	return l.pending[0].copyState == copyPending && l.protection.protected == l.released
+// isAwaitingCopy reports whether a pending copy would protect first, the first unreleased batch. It requires l.mutex.
+func (l *Log) isAwaitingCopy(first *pendingBatch) bool {
+	return first.copyState == copyPending && l.protection.protected == l.released
 }
 
-// releaseBatches passes on the waiters of each written batch that is protected, or whose copy and round have both failed. Their fence get starts
+// releaseBatches passes on the waiters of each written batch that is protected, or is attempted and has no pending copy. Their fence get starts
 // only then (R4): an earlier one would miss a rollback and a seal in between, of which the witnesses could warn nobody. It requires l.mutex.
 func (l *Log) releaseBatches() {
-	p := &l.protection
+	p, remaining := &l.protection, l.pending
 	for l.released < l.writtenPrefix {
-		first, sequence := l.pending[0], l.released+1
+		first, sequence := remaining[0], l.released+1
 		if first.copyState == copySynced && p.protected == l.released {
 			p.protected = sequence
 		}
 		if sequence > p.protected && first.needsProtection {
-			if sequence > p.attempted || l.isAwaitingCopy() {
+			if sequence > p.attempted || l.isAwaitingCopy(first) {
 				break
 			}
 			l.statistics.UnprotectedCount += uint64(len(first.waiters))
 		}
-		l.released, l.pending, l.unchecked = sequence, slices.Delete(l.pending, 0, 1), append(l.unchecked, first.waiters...)
+		l.released, remaining, l.unchecked = sequence, remaining[1:], append(l.unchecked, first.waiters...)
 		if clear(first.waiters); cap(first.records) <= maxSpareBytes {
 			*l.spare = pendingBatch{records: first.records[:0], waiters: first.waiters[:0]}
 		}
 	}
+	l.pending = slices.Delete(l.pending, 0, len(l.pending)-len(remaining)) // A long wait for the witnesses releases many batches at once.
 	l.startChecker()
 }

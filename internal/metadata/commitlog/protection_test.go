@@ -58,6 +58,8 @@ type protectionFixture struct {
 	// roundDelay bounds the time of a round. Each fails while isRoundFailing.
 	roundDelay     time.Duration
 	isRoundFailing bool
+	// roundErr is that of each failed round on which an answer or a seal waits.
+	roundErr error
 	// acknowledged holds the payloads whose answers were protected.
 	acknowledged []string
 }
@@ -75,6 +77,13 @@ func (f *protectionFixture) MatchesBootToken(_ backend.Partition, token backendr
 }
 
 func (f *protectionFixture) RecordChange() { f.recordedCount = len(f.puts) }
+
+func (f *protectionFixture) ProtectChange() error {
+	if f.roundErr == nil {
+		f.RecordChange()
+	}
+	return f.roundErr
+}
 
 func (*protectionFixture) RequireRound() error { return nil }
 
@@ -101,6 +110,13 @@ func (f *protectionFixture) recordCommit(clustermap.IncarnationID, *clustermap.M
 		f.recordedCount = max(f.recordedCount, count)
 	}
 	return !f.isRoundFailing
+}
+
+func (f *protectionFixture) protectCommit(incarnation clustermap.IncarnationID, current *clustermap.Map) (bool, error) {
+	if f.recordCommit(incarnation, current) {
+		return true, nil
+	}
+	return false, f.roundErr
 }
 
 func (f *protectionFixture) newClient(process *simulator.Process) *logwitness.Client {
@@ -139,7 +155,7 @@ func runProtectionFixture(t *testing.T, seed uint64, witnessCount int, test func
 		}
 		f.publishMap()
 		options := GetDefaultOptions()
-		options.RecordCommit, options.LogWitnesses = f.recordCommit, f.newClient(f.owner)
+		options.RecordCommit, options.ProtectCommit, options.LogWitnesses = f.recordCommit, f.protectCommit, f.newClient(f.owner)
 		f.log = Start(t.Context(), f.owner, f, testIncarnation, options, slog.New(slog.DiscardHandler))
 		require.NoError(t, f.log.WaitForCommit(f.setCheckpoint()))
 		test(f)

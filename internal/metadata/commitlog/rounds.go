@@ -14,30 +14,52 @@ const (
 	renewalAge = maxUnobservedAge * 5 / 6
 	// busyDuration is how long after a decision the log expects another, and so runs its rounds early.
 	busyDuration = time.Second
+	// roundRetryDelay follows a round whose answers must wait for another.
+	roundRetryDelay = 100 * time.Millisecond
 )
 
-// runRounds returns once every written batch is released. It starts a round for one that has no copy, or whose copy is late.
+// runRounds returns once every written batch is released, or the log has stopped. It starts a round for one that has no copy, or whose copy is late.
 func (l *Log) runRounds() {
 	p := &l.protection
-	for l.mutex.Lock(); l.released < l.writtenPrefix; l.mutex.Lock() {
+	var lastErr error
+	for l.mutex.Lock(); l.released < l.writtenPrefix && l.ctx.Err() == nil; l.mutex.Lock() {
 		delay, writtenPrefix := sched.Forever, l.writtenPrefix
 		if l.released >= p.attempted {
-			if delay = 0; l.isAwaitingCopy() {
+			if delay = 0; l.isAwaitingCopy(l.pending[0]) {
 				delay = l.pending[0].copyLateTime - l.runtime.Now()
 			}
 		}
 		l.mutex.Unlock()
 		if delay > 0 {
 			p.copyEnded.Wait(delay)
-		} else if !l.runRound(l.getMap()) {
-			l.mutex.Lock()
-			p.attempted = max(p.attempted, writtenPrefix)
-			l.releaseBatches()
-			l.mutex.Unlock()
+			continue
 		}
+		err := l.protectBatches(writtenPrefix)
+		if err != nil {
+			if lastErr == nil {
+				l.logger.Warn("the answers of a log batch wait for the witnesses", "error", err)
+			}
+			l.runtime.Sleep(roundRetryDelay)
+		}
+		lastErr = err
 	}
 	p.isRunning = false
 	l.mutex.Unlock()
+}
+
+// protectBatches runs a round for the batches through writtenPrefix. It fails if their answers must wait for another.
+func (l *Log) protectBatches(writtenPrefix uint64) (err error) {
+	isRecorded := l.runRoundWith(l.getMap(), func(incarnation clustermap.IncarnationID, current *clustermap.Map) (isRecorded bool) {
+		isRecorded, err = l.options.ProtectCommit(incarnation, current)
+		return isRecorded
+	})
+	if !isRecorded && err == nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.protection.attempted = max(l.protection.attempted, writtenPrefix)
+		l.releaseBatches()
+	}
+	return err
 }
 
 // getMap returns nil for a log without log witnesses.
@@ -50,11 +72,15 @@ func (l *Log) getMap() *clustermap.Map {
 
 // runRound tells the witnesses of current, which may be nil, of the batches that are put, and of what the process has read and written before them.
 func (l *Log) runRound(current *clustermap.Map) (isRecorded bool) {
+	return l.runRoundWith(current, l.options.RecordCommit)
+}
+
+func (l *Log) runRoundWith(current *clustermap.Map, recordCommit func(clustermap.IncarnationID, *clustermap.Map) bool) (isRecorded bool) {
 	p := &l.protection
 	l.mutex.Lock()
 	coveredPrefix, coveredBytes := l.writtenPrefix, p.sentBytes
 	l.mutex.Unlock()
-	isRecorded = l.options.RecordCommit(l.incarnation, current)
+	isRecorded = recordCommit(l.incarnation, current)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.statistics.RoundCount++; !isRecorded {

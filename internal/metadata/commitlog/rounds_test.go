@@ -94,3 +94,20 @@ func TestRollbackBesideEarlyRoundsIsRefusedOrLosesNoDecision(t *testing.T) {
 	}
 	require.Greater(t, restoredCount, 50)
 }
+
+func TestAnswersWaitThroughFailedRoundsWhileTheLeaseIsRenewed(t *testing.T) {
+	t.Parallel()
+	runProtectionFixture(t, 1, 3, func(f *protectionFixture) {
+		f.isRoundFailing, f.roundErr = true, errRefused
+		f.publishMap()
+		f.appendObserved([]byte("decision"))
+		sequence := f.log.GetOpenSequence()
+		f.Sleep(time.Minute)
+		require.Empty(t, f.acknowledged)
+		require.Greater(t, f.log.GetStatistics().CommittedSequence, sequence+uint64(time.Minute/(2*f.log.options.RenewalInterval)))
+		f.isRoundFailing = false
+		f.Sleep(2 * roundRetryDelay)
+		require.Len(t, f.acknowledged, 1)
+		require.Zero(t, f.log.GetStatistics().UnprotectedCount)
+	})
+}

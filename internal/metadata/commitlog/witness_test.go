@@ -21,6 +21,9 @@ func TestOnlyTheAnswersOfABatchWaitForItsWitnesses(t *testing.T) {
 			process.Sleep(witnessDelay)
 			return true
 		}
+		options.ProtectCommit = func(incarnation clustermap.IncarnationID, current *clustermap.Map) (bool, error) {
+			return options.RecordCommit(incarnation, current), nil
+		}
 		log := Start(t.Context(), process, backendtest.NewMemory(), testIncarnation, options, slog.New(slog.DiscardHandler))
 		witnessed := log.SetCheckpoint(Checkpoint{})
 		require.NoError(t, log.WaitForCommit(witnessed))

@@ -117,7 +117,7 @@ func (a *stopAdvisor) adviseStop(stopped stopSet) StopAdvice {
 		return StopAdvice{StopRisk: "some nodes have another protocol version, so the effect is unknown"}
 	}
 	risk := cmp.Or(a.findBackendRisk(stopped), a.findStorageRisk(stopped), a.findMetadataRisk(stopped), a.findGatewayRisk(stopped),
-		a.findLinkRisk(stopped), a.findWitnessRisk(stopped))
+		a.findLinkRisk(stopped), a.findWitnessRisk(stopped), a.findRoundRisk(stopped))
 	return StopAdvice{SafeToStop: risk == "", StopRisk: risk}
 }
 
@@ -164,14 +164,31 @@ func (a *stopAdvisor) findWitnessRisk(stopped stopSet) string {
 	if a.source.current == nil || !stopped.hasRole(config.RoleBackend) || !slices.ContainsFunc(a.replicaSets, isInUse) {
 		return ""
 	}
+	if names := witness.ListAwaitedWitnesses(a.source.current, a.source.settings.Cluster.RepairDelay.GetValue(), a.selectRunning(stopped)); names != nil {
+		return fmt.Sprintf("without %s, too few witnesses run for the metadata servers to use a backend server that has restarted", strings.Join(names, ", "))
+	}
+	return ""
+}
+
+// findRoundRisk requires the quorum of witnesses for which answers wait (R35).
+func (a *stopAdvisor) findRoundRisk(stopped stopSet) string {
+	if a.source.current == nil || !stopped.hasRole(config.RoleStorage) {
+		return ""
+	}
+	names := witness.ListBlockingWitnesses(a.source.current, a.source.settings.Cluster.RepairDelay.GetValue(), a.selectRunning(stopped))
+	if slices.ContainsFunc(stopped, func(node *NodeStatus) bool { return node.IsRunning() && slices.Contains(names, node.Name) }) {
+		return fmt.Sprintf("without %s, too few witnesses run for writes to be acknowledged", strings.Join(names, ", "))
+	}
+	return ""
+}
+
+// selectRunning returns the names of the nodes that run, apart from stopped.
+func (a *stopAdvisor) selectRunning(stopped stopSet) map[string]bool {
 	isRunning := map[string]bool{}
 	for _, name := range a.status.listNodeNames(func(node *NodeStatus) bool { return node.IsRunning() && !stopped.hasNode(node) }) {
 		isRunning[name] = true
 	}
-	if names := witness.ListAwaitedWitnesses(a.source.current, a.source.settings.Cluster.RepairDelay.GetValue(), isRunning); names != nil {
-		return fmt.Sprintf("without %s, too few witnesses run for the metadata servers to use a backend server that has restarted", strings.Join(names, ", "))
-	}
-	return ""
+	return isRunning
 }
 
 const riskWithoutController = "no controller answers, so the effect is unknown"

@@ -181,7 +181,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	if environment.BackendClient != nil {
 		publisher := startPublisher(ctx, environment, started.Watcher, &server, options)
 		recordChange = func() bool { return publisher.RecordCommit(publisher.GetIncarnation()) }
-		options.Metadata.Log.RecordCommit = publisher.RecordForMap
+		options.Metadata.Log.RecordCommit, options.Metadata.Log.ProtectCommit = publisher.RecordForMap, publisher.ProtectCommit
 		options.Metadata.Log.LogWitnesses = logwitness.NewClient(logwitness.ClientDependencies{
 			Endpoint: environment.Endpoint, Watcher: started.Watcher, Backend: environment.BackendClient, ClusterWitnesses: publisher,
 		}, options.LogWitness)
