@@ -66,10 +66,20 @@ Only the storage servers stall; three seeds. The gateways send about 480 appends
 Removing the floor gains nearly as much, and lost for two reasons. The same delay makes a server overdue, which after 2 s can cost a body a zone. And without a reply from any replica, the gateway itself may be the cause.
 So the old rule remains beside the new one, and both use the same budgets. The first version avoided every pending server, which blamed all replicas of a forwarded append for one cut link.
 
+**It first cost throughput under overload.** With the ingress of six storage servers limited to 80 Mbit/s, one replica often lags behind the other, and the hedges lengthened the queues.
+So the rule now ends at a mean of 25 ms. These are three alternating runs of 4 s, with 512 clients and about 500 batches:
+
+| Build | Creates/s | Repeated batches |
+|---|---|---|
+| Without the rule | 2,925; 2,692; 3,213 | 11; 12; 5 |
+| With it at any mean | 2,541; 2,870; 1,941 | 33; 44; 80 |
+| **With it below 25 ms** | 2,795; 2,938; 3,198 | 7; 6; 3 |
+
 The monitor of uploads slept for 40 ms, so no earlier hedge would have been punctual. It now wakes at the new delay, at most 100 times a second, while batches are sent.
 
 On real processes, 12 storage servers got such pauses by `SIGSTOP`, at 2,000 operations/s on four cores and tmpfs. In three alternating runs of 5 s the p99 fell from 29.8, 26.8 and 35.6 ms to 19.7, 20.4 and 17.3.
-Without pauses it was 10.1, 15.7 and 6.4 against 11.8, 10.6 and 8.0.
+Without pauses it was 10.1, 15.7 and 6.4 against 11.8, 10.6 and 8.0. On 16 cores and a disk, at 8,000/s with pauses, it fell from 32.1, 33.0 and 23.8 to 23.7, 21.6 and 25.6.
+The peak there follows the host's load: its median was 44,800 writes/s before and 37,800 after in those runs, and 52,200 and 52,900 in six further pairs.
 
 ## Reads of the backend
 

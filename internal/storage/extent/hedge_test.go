@@ -52,6 +52,21 @@ func TestHedgesStayWithinTheirBudget(t *testing.T) {
 	}
 }
 
+// One replica of a batch often answers long before the other, but a hedge would only lengthen the queues.
+func TestUnevenQueuesOnAllServersCauseFewHedges(t *testing.T) {
+	extenttest.Run(t, 13, 6, func(c *extenttest.Cluster) {
+		addRing(c)
+		for _, server := range c.Servers {
+			delayDisk(server, storagetest.OperationSync, func() time.Duration { return time.Duration((20 + 50*c.GetRandom().ExpFloat64()) * 1e6) })
+		}
+		for range 1000 {
+			c.Write(10)
+		}
+		statistics := c.Client.GetStatistics()
+		require.Less(t, statistics.AppendRetryCount, statistics.AppendCount/50)
+	})
+}
+
 func TestWriteTriesFewVolumesWhileAllServersAreSlow(t *testing.T) {
 	extenttest.Run(t, 13, 90, func(c *extenttest.Cluster) {
 		for index, server := range c.Servers {

@@ -127,7 +127,7 @@ func (p retryPolicy) diagnoseCall(observed, fastCall *callObservation, now time.
 
 // getCheckDelay returns how long a transfer whose latest attempt has age may wait for its next decision.
 func (p retryPolicy) getCheckDelay(age time.Duration) time.Duration {
-	if age < p.lagHedgeDelay {
+	if age < p.lagHedgeDelay && p.lagHedgeDelay < p.hedgeDelay {
 		return min(p.lagHedgeDelay-age, retryInterval)
 	}
 	if remaining := min(p.hedgeDelay, p.stallDuration) - age; remaining > 0 {

@@ -188,8 +188,12 @@ func (a *appender) getRetryPolicy(u *upload) retryPolicy {
 	return policy
 }
 
+// getLagHedgeDelay returns sched.Forever while batches queue on all servers. A replica then often lags, and a hedge would only lengthen the queues.
 func (a *appender) getLagHedgeDelay() time.Duration {
-	return max(lagHedgeFactor*a.latency.getMean(), minLag)
+	if delay := lagHedgeFactor * a.latency.getMean(); delay < minAppendHedgeDelay {
+		return max(delay, minLag)
+	}
+	return sched.Forever
 }
 
 // finishUpload requires a.mutex, and returns a function to be called without it.
