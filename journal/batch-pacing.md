@@ -1,5 +1,7 @@
 # Pacing batches by their queueing delay
 
+[light-load.md](light-load.md) has since replaced the factor of 12.
+
 ## Problem
 
 A log put or an append started as soon as the previous one had ended. At 4,000 creates/s the nine servers of a four-core cluster therefore

@@ -18,5 +18,13 @@ The builds alternated, each on a new cluster, and the cells list the three runs 
 | A build cache at 10,000/s | p99, ms | 25.2, 15.7, 15.0 | 15.7, 16.9, 17.5 |
 | | CPU time for each, µs | 283, 278, 275 | 271, 279, 285 |
 
-The CPU time is unchanged. In the two undisturbed pairs, the median write is 0.9 to 1.2 ms later, which is within the old build's range over all three and was not traced.
+The CPU time is unchanged. In the two undisturbed pairs, the median write is 0.9 to 1.2 ms later, which is within the old build's range over all three.
 These runs are short, on a small store, and use an access key without an expiry, so they do not replace the manual's figures. [bazel-cache.md](bazel-cache.md) has the figures for gRPC.
+
+## The later median is the pacer's variance
+
+Nine more pairs ran 12,000 writes/s for 1.5 s, each on a new cluster. The medians were 6.1 to 8.4 ms at `c647f681`, with 7.1 in the middle, and 6.3 to 8.4 at `22c2a533`, with 6.9. The newer build was later in four pairs.
+Every call took equally long in both: an append 1.1 to 1.3 ms, a log put 0.8 to 1.0, a copy 0.9 to 1.1, and a fence get 0.3 to 0.4.
+
+What varied was the number of commits, from 0.22 to 0.39 log copies for each write in either build, and the owner's stage followed it from 4.4 to 2.9 ms.
+The pacer sets that number from the lowest latency that its process has seen, which is one lucky sample. So no fix made writes slower. [light-load.md](light-load.md) changes the pacer.
