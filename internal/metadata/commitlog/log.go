@@ -51,8 +51,8 @@ type Options struct {
 func GetDefaultOptions() Options {
 	return Options{
 		RenewalInterval:   250 * time.Millisecond,
-		MaxConcurrentPuts: 3,
-		OverlapDelay:      2 * time.Millisecond,
+		MaxConcurrentPuts: 2,
+		OverlapDelay:      4 * time.Millisecond,
 	}
 }
 

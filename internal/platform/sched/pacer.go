@@ -8,7 +8,7 @@ import (
 const (
 	// maxTotalInterval limits the interval multiplied by the requests that arrive in it. A batch's fixed cost for each request
 	// falls as their wait rises, so the best interval is inversely proportional to the square root of their rate.
-	maxTotalInterval = 25 * time.Millisecond
+	maxTotalInterval = 90 * time.Millisecond
 	// maxBatchInterval limits the time from the start of one batch to that of the next.
 	maxBatchInterval = 8 * time.Millisecond
 	// timerResolution is the unit to which an event loop rounds a timeout up.

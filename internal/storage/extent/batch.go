@@ -18,8 +18,8 @@ const (
 	// A batch of efficientBatchBytes or efficientBatchCount bodies costs little for each body. It is worth waking another
 	// event loop for, so that no loop sends the bodies of all others, and it waits at most minOverlapDelay for the one in flight.
 	efficientBatchBytes = 64 << 10
-	efficientBatchCount = 8
-	minOverlapDelay     = 2 * time.Millisecond
+	efficientBatchCount = 16
+	minOverlapDelay     = 4 * time.Millisecond
 	// The pacer counts a batch as at least one request for each pacedRequestBytes.
 	pacedRequestBytes = 8 << 10
 	// A smaller batch waits until the one in flight has taken overlapFactor times the mean latency.

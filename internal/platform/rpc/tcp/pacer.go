@@ -34,7 +34,7 @@ func (p *pacer) getHoldTime(now time.Duration) time.Duration {
 	if p.isAnswered || p.callInterval > p.replyDelay {
 		return 0
 	}
-	return p.writtenAt + p.replyDelay/2 - now
+	return p.writtenAt + p.replyDelay - now
 }
 
 func (p *pacer) recordWrite(now time.Duration, lastCallID uint64, callCount int) {
