@@ -73,3 +73,33 @@ A model of one pair at the full size's rate (210 puts and 60 lookups a second, a
 | By that rule and the timer, but not by a reply | 2.5 | 1.19 |
 
 I had expected the last two to save 2 ms at an equal number of packets. They save about 0.2 and 0.3, and were not built.
+
+## Shorter waits on separate machines
+
+With 10 gateways, 6 owners and 43 storage servers, the hold and the two batches were most of a put's time beyond its round trips, and 40 to 54% of the cores were idle. So two variants spent some of those.
+`d90a1221` halves the hold. `6f18f84b` also lets appends and log batches overlap after 2 ms instead of 4, and about halves the pacer's intervals. They alternated for 22 s each at 50,000 writes/s with lookups.
+
+| | Create: median, ms | p99, ms | An owner's packets, thousands/s | Its cores, with the tunnel | The highest steal of a gateway; an owner, % |
+|---|---|---|---|---|---|
+| **Neither** | 20.7, 21.9, 20.6 | 40, 45, 40 | 13.1, 12.7, 12.6 | 1.18–1.24 | 6, 18, 5; 5, 14, 5 |
+| Half of the hold | 21.4, 20.7, 20.1 | 66, 58, 38 | 12.7, 13.0, 13.6 | 1.25–1.29 | 34, 12, 7; 8, 20, 4 |
+| And shorter intervals | 19.6, 18.3, 17.7 | 49, 39, 36 | 18.2, 18.6, 18.7 | 1.48–1.51 | 25, 10, 5; 11, 7, 7 |
+
+Half of the hold gains about 0.5 ms, since a pair that busy soon has its 1 KiB. The full size has a quarter of that rate for each pair, which was not run. The shorter intervals gain 2.5 ms, but cost an owner 45% more packets
+and a fifth more CPU time, and owners on starved hosts already cause the tail. They also lose at the peak, as the next table shows. So `5970b4dd` removed both.
+
+## Result
+
+These are whole builds: `04075c89`, that with the change of `6373b053`, and that with both variants. Their order rotated, and each load took 1.5 or 2 s. The host withheld time in parts of the second and third runs.
+
+| | `7f9a478` | Before | **After** | With both variants |
+|---|---|---|---|---|
+| Four cores, 4,000/s: median, ms | 3.4, 3.6, 3.6 | 4.5, 11.1, 4.7 | 3.5, 3.7, 2.9 | 4.8, 3.7, 3.3 |
+| One serial writer, creates/s | 655, 616, 671 | 598, 463, 604 | 693, 621, 718 | 247, 559, 662 |
+| Wide, 10,000/s: median, ms | 5.1, 13.7, 6.6 | 9.8, 11.1, 11.2 | 8.3, 9.3, 9.6 | 8.5, 8.3, 19.2 |
+| Four cores, 29,000/s: p99, ms | 28, 40, 40 | 21, 90, 22 | 16, 27, 24 | 64, 27, 68 |
+| Four cores, 256 clients, thousands/s | 26, 25, 27 | 27, 20, 28 | 26, 28, 30 | 28, 27, 22 |
+| Wide, 1,024 clients, thousands/s | 58, 21, 55 | 70, 68, 69 | 68, 67, 65 | 65, 62, 55 |
+
+The first two rows meet the goal. The pacer never delayed a serial writer, so the change does not explain that row: in the first comparison above, `22c2a533` already had 606 to 620 against 575 to 642.
+The third row misses it by about half in the quiet runs. The peak on four cores is level. The wide cluster's is 2 to 5% lower here, and was level where both factors ran in one cluster.
