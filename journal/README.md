@@ -112,6 +112,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [A cache of bodies in the gateway](body-cache.md)
 - [Small costs in the gateway](gateway-small-costs.md)
 - [Pacing batches by their queueing delay](batch-pacing.md)
+- [The latency of a light load](light-load.md)
 - [The owner's cost for each request and for each commit](owner-batches.md)
 - [Reads share the fence get of a batch](shared-fence-gets.md)
 - [What an idle process spends](idle-cost.md)
