@@ -177,6 +177,7 @@ func TestPartialReadsOfBucketSizesCoverEachChangedShardOnce(t *testing.T) {
 		requireSizes(true, 1, 0)
 		f.requirePut(newPut("key", "12345", "", ifAbsent))
 		requireSizes(false, shardCount, 5)
+		requireSizes(true, 1, 5) // The full read may be reported later than this one.
 		requireSizes(true, 0, 0)
 		f.setCutoff(f.stepTime())
 		requireSizes(false, shardCount, 0)

@@ -26,7 +26,7 @@ type quotaTracker struct {
 	// hasTotals is set once the controller has sent totals to this incarnation. A bucket that they lack was created later.
 	hasTotals bool
 	buckets   map[clustermap.BucketID]*bucketEstimate
-	// changedBuckets has, for each shard, the sorted IDs of the buckets that admitGrowth has changed since ReadBucketSizes read the shard.
+	// changedBuckets has, for each shard, the sorted IDs of the buckets that admitGrowth has changed since the last partial read of the shard.
 	changedBuckets map[clustermap.ShardID][]clustermap.BucketID
 	// requestReport, if set, asks for an early report. It does not block.
 	requestReport func()
@@ -166,7 +166,7 @@ func (s *Server) DeferQuotaRefusals(start time.Duration) {
 }
 
 // ReadBucketSizes passes read the bucket sizes, sorted by ID, of each shard whose counts are known.
-// isPartial selects only the shards and buckets that a write under a quota has changed since they were last read.
+// isPartial selects only the shards and buckets that a write under a quota has changed since the last partial read. The two kinds may overlap.
 func (s *Server) ReadBucketSizes(isPartial bool, read func(ShardStatus, []usage.BucketSize)) {
 	quotas, active := &s.retention.quotas, s.owner.Load()
 	if active == nil {
@@ -176,8 +176,10 @@ func (s *Server) ReadBucketSizes(isPartial bool, read func(ShardStatus, []usage.
 		if isPartial && !quotas.hasChangedBuckets(target.id) || !target.usage.isCounted() {
 			continue
 		}
-		// This precedes the view, so a write that the view lacks stays in changedBuckets.
-		changed := quotas.takeChangedBuckets(target.id)
+		var changed []clustermap.BucketID
+		if isPartial { // This precedes the view, so a write that the view lacks stays in changedBuckets.
+			changed = quotas.takeChangedBuckets(target.id)
+		}
 		target.readUsage(func(shard *ShardUsage) {
 			if !isPartial {
 				read(shard.ShardStatus, shard.Table.ListBucketSizes(shard.Map))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -54,7 +55,12 @@ func (m *Map) HasSameStorageNodes(other *Map) bool {
 
 // FindBucket returns the bucket with the given ID, or nil.
 func (m *Map) FindBucket(id BucketID) *Bucket {
-	return findSorted(m.Buckets, id, getBucketKey)
+	// findSorted would copy a Bucket in each step, and owners call this for each pair of shard and bucket every second.
+	index := sort.Search(len(m.Buckets), func(index int) bool { return m.Buckets[index].ID >= id })
+	if index == len(m.Buckets) || m.Buckets[index].ID != id {
+		return nil
+	}
+	return &m.Buckets[index]
 }
 
 // FindBucketByName returns the bucket with the given name, or nil.

@@ -214,7 +214,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Col
 	reports.unconverted = map[clustermap.ShardID]unconvertedCount{}
 	scans.startCounts(startSizeReporter(shared))
 	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), scans.recountShards)
-	wakeBucketReporter := sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), reports.reportBuckets)
+	wakeBucketReporter := reports.startBucketReports()
 	wakeReporter := sched.RunPeriodically(ctx, runtime, options.Interval, reports.reportVolumes)
 	evacuator := newRelocator(shared, scans, wakeReporter)
 	wakeRelocator := sched.RunPeriodically(ctx, runtime, options.Interval, evacuator.evacuateVolumes)

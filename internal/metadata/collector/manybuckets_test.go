@@ -2,12 +2,16 @@ package collector
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/platform/knownissue"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata"
+	"tenure/internal/metadata/usage"
 )
 
 // fullCountDuration stands for a count of all pairs of shard and bucket among 9,000 buckets.
@@ -31,25 +35,64 @@ func measureLongestReportDelay(t *testing.T, isReported func(c *fakeCluster, byt
 	return longest
 }
 
-// A quota is overshot by the writes of that wait.
+// Bug 1375. A quota is overshot by the writes of that wait.
 func TestEarlyReportDoesNotWaitForAFullCount(t *testing.T) {
-	var violation error
-	if delay := measureLongestReportDelay(t, func(c *fakeCluster, byteCount int64) bool {
+	require.LessOrEqual(t, measureLongestReportDelay(t, func(c *fakeCluster, byteCount int64) bool {
 		return c.owners[0].bucketSizes[0].ByteCount == byteCount
-	}); delay > fullCountDuration/2 {
-		violation = fmt.Errorf("an early report took %v, expected at most %v", delay, fullCountDuration/2)
-	}
-	knownissue.Check(t, 1375, violation)
+	}), fullCountDuration/2)
 }
 
-// A cache exceeds its size by the writes of that age.
+// Bug 1375. A cache exceeds its size by the writes of that age.
 func TestCountsOfManyBucketsAreAboutASecondOld(t *testing.T) {
-	const maxAge = 2 * time.Second
-	var violation error
-	if age := measureLongestReportDelay(t, func(c *fakeCluster, byteCount int64) bool {
+	require.LessOrEqual(t, measureLongestReportDelay(t, func(c *fakeCluster, byteCount int64) bool {
 		return c.owners[0].collector.GetUsage().Buckets[0].ObjectBytes == byteCount
-	}); age > maxAge {
-		violation = fmt.Errorf("the counts were %v old, expected at most %v", age, maxAge)
+	}), 2*time.Second)
+}
+
+func TestFullCountTakesOnlyTheChangesThatWereReadAfterIt(t *testing.T) {
+	newSizes := func(bucket clustermap.BucketID, byteCount int64) []usage.BucketSize {
+		return []usage.BucketSize{{Bucket: bucket, ByteCount: byteCount}}
 	}
-	knownissue.Check(t, 1375, violation)
+	count, shard := &sizeCount{}, metadata.ShardStatus{ID: 1, Epoch: 2}
+	count.applyChanges(shard, newSizes(1, 10))
+	count.report.addShard(shard, append(newSizes(1, 11), newSizes(2, 20)...))
+	count.applyChanges(shard, newSizes(2, 21))
+	count.applyChanges(metadata.ShardStatus{ID: 1, Epoch: 3}, newSizes(2, 22))
+	require.Equal(t, [][]usage.BucketSize{append(newSizes(1, 11), newSizes(2, 21)...)}, count.report.ShardSizes)
+}
+
+// The planner's totals are those of the full counts, and stay complete, while each count is sent as its changes.
+func TestChangesOfAFullCountHaveItsEffect(t *testing.T) {
+	const bucketCount = 6
+	random, sent, table, partialCount := rand.New(rand.NewPCG(1, 2)), sentSizes{}, sizeTable{totals: map[clustermap.BucketID]int64{}}, 0
+	current, shard := &clustermap.Map{Shards: make([]clustermap.Shard, 1)}, metadata.ShardStatus{Epoch: 1}
+	for id := range clustermap.BucketID(bucketCount) {
+		current.Buckets = append(current.Buckets, clustermap.Bucket{ID: id + 1})
+	}
+	for now := range time.Duration(500) {
+		var sizes, expected []usage.BucketSize
+		for _, bucket := range current.Buckets {
+			size := usage.BucketSize{Bucket: bucket.ID}
+			if random.IntN(10) > 0 {
+				size.ByteCount = random.Int64N(2)
+				sizes = append(sizes, size)
+			}
+			expected = append(expected, size)
+		}
+		if random.IntN(20) == 0 {
+			shard.Epoch++
+		}
+		report := &sizeReport{}
+		report.addShard(shard, sizes)
+		if report = sent.omitUnchanged(report); report.IsPartial {
+			partialCount++
+		}
+		received := *report
+		received.ShardSizes = [][]usage.BucketSize{slices.Clone(report.ShardSizes[0])}
+		table.recordReport(&received, now)
+		sent.recordReport(report)
+		totals, _ := table.listTotals(current, now)
+		require.Equal(t, expected, totals, "now=%d", now)
+	}
+	require.Greater(t, partialCount, 100)
 }

@@ -10,6 +10,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata"
 	"tenure/internal/metadata/usage"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -109,12 +110,27 @@ func (r *reporter) sendChanges(report usageReport, volumes []volumeUsage) (*usag
 	return reply, err
 }
 
-// reportBuckets sends the server's share of each bucket.
-func (r *reporter) reportBuckets() {
-	current, runtime := r.Watcher.GetMap(), r.Endpoint.Runtime
-	if current == nil {
-		return
-	}
+// startBucketReports returns the signal that requests an early report. A slow count delays only early reports, since caches grow until the next.
+func (r *reporter) startBucketReports() sched.Signal {
+	runtime, interval := r.Endpoint.Runtime, r.options.getBucketInterval()
+	wake := runtime.NewSignal()
+	runtime.Go(func() {
+		for r.ctx.Err() == nil {
+			timeout := interval
+			if current := r.Watcher.GetMap(); current != nil {
+				pause := min(r.options.getReportPause(r.reportBuckets(current)), interval)
+				runtime.Sleep(pause)
+				timeout -= pause - minReportPause
+			}
+			wake.Wait(timeout)
+		}
+	})
+	return wake
+}
+
+// reportBuckets sends the server's share of each bucket, and returns the duration of the count.
+func (r *reporter) reportBuckets(current *clustermap.Map) (countDuration time.Duration) {
+	runtime := r.Endpoint.Runtime
 	start, report, buckets := runtime.Now(), &bucketReport{Server: r.Name}, map[clustermap.BucketID]*bucketShare{}
 	copiesChangedAt := current.GetCopiesChangedAt()
 	r.Owner.ReadBucketUsage(func(shard *metadata.ShardUsage) {
@@ -122,18 +138,12 @@ func (r *reporter) reportBuckets() {
 		for index := range shard.Table.Groups {
 			group := &shard.Table.Groups[index]
 			if bucket := shard.Map.FindBucket(group.Key.Bucket); bucket != nil {
-				if buckets[bucket.ID] == nil {
-					buckets[bucket.ID] = &bucketShare{
-						ID: bucket.ID, OldestWrite: usage.Undated, RefreshedBefore: clustermap.EndOfTime, CopyCount: bucket.Limits.GetCopyCount(),
-					}
+				share := buckets[bucket.ID]
+				if share == nil {
+					share = &bucketShare{ID: bucket.ID, OldestWrite: usage.Undated, RefreshedBefore: clustermap.EndOfTime, CopyCount: bucket.Limits.GetCopyCount()}
+					buckets[bucket.ID] = share
 				}
-				buckets[bucket.ID].RefreshedBefore = min(buckets[bucket.ID].RefreshedBefore, r.getRefreshedBefore(markScope{shard.ID, bucket.ID}))
-				isActive := shard.Map.GetVolumeClass(bucket.ID, group.Key.Prefix).GetLifetimeClass() != clustermap.ClassStable
-				buckets[bucket.ID].addGroup(group, isActive, bucket.Limits.CacheBytes > 0 && bucket.Retention.GroupsChangedAt <= shard.CountedVersion)
-				if group.Key.IsUpload && bucket.Limits.CacheBytes > 0 {
-					_, byteCount := group.Slots.GetTotals()
-					buckets[bucket.ID].UploadSlots.AddHistogram(r.uploads.getSlots(shard.ID, bucket.ID, byteCount))
-				}
+				r.countGroup(share, shard, bucket, group)
 			}
 		}
 		for id, byteCount := range r.countUnconverted(shard, copiesChangedAt) {
@@ -148,11 +158,26 @@ func (r *reporter) reportBuckets() {
 			report.ClearedGroups = append(report.ClearedGroups, group)
 		}
 	}
-	pause := r.options.getReportPause(runtime.Now() - start)
+	countDuration = runtime.Now() - start
 	if _, err := callPlanner(reportBuckets, r.Endpoint, r.Watcher, report, r.options.CallTimeout); err != nil {
 		r.Logger.Debug("reporting the usage of buckets failed", "error", err)
 	}
-	runtime.Sleep(pause)
+	return countDuration
+}
+
+// countGroup runs for each pair of shard and bucket, so it searches nothing for a bucket without limits.
+func (r *reporter) countGroup(share *bucketShare, shard *metadata.ShardUsage, bucket *clustermap.Bucket, group *usage.Group) {
+	isActive := len(bucket.Retention.Groups) > 0 && shard.Map.GetVolumeClass(bucket.ID, group.Key.Prefix).GetLifetimeClass() != clustermap.ClassStable
+	share.addGroup(group, isActive, bucket.Limits.CacheBytes > 0 && bucket.Retention.GroupsChangedAt <= shard.CountedVersion)
+	if bucket.Limits.CacheBytes == 0 {
+		share.RefreshedBefore = 0
+		return
+	}
+	share.RefreshedBefore = min(share.RefreshedBefore, r.getRefreshedBefore(markScope{shard.ID, bucket.ID}))
+	if group.Key.IsUpload {
+		_, byteCount := group.Slots.GetTotals()
+		share.UploadSlots.AddHistogram(r.uploads.getSlots(shard.ID, bucket.ID, byteCount))
+	}
 }
 
 func (o *Options) getReportPause(countDuration time.Duration) time.Duration {

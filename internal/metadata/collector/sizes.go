@@ -18,11 +18,11 @@ type sizeTable struct {
 }
 
 type shardSizes struct {
-	// isReported and receivedAt describe the last full report.
-	isReported bool
-	epoch      clustermap.Version
-	receivedAt time.Duration
-	sizes      []usage.BucketSize
+	// isReported, fullEpoch and receivedAt describe the last full report. A partial one of the same epoch renews receivedAt.
+	isReported       bool
+	epoch, fullEpoch clustermap.Version
+	receivedAt       time.Duration
+	sizes            []usage.BucketSize
 	// readAt is the element of readTimes for the server that last reported the shard.
 	readAt *time.Duration
 }
@@ -38,10 +38,13 @@ func (t *sizeTable) recordReport(report *sizeReport, receivedAt time.Duration) {
 			for _, size := range sizes {
 				t.totals[size.Bucket] += size.ByteCount - usage.FindSize(recorded.sizes, size.Bucket)
 			}
+			if shard.Epoch == recorded.fullEpoch {
+				recorded.receivedAt = receivedAt
+			}
 			recorded.epoch, recorded.sizes, recorded.readAt = shard.Epoch, usage.ReplaceSizes(recorded.sizes, sizes), readAt
 		default:
 			t.replaceSizes(recorded.sizes, sizes)
-			*recorded = shardSizes{isReported: true, epoch: shard.Epoch, receivedAt: receivedAt, sizes: sizes, readAt: readAt}
+			*recorded = shardSizes{isReported: true, epoch: shard.Epoch, fullEpoch: shard.Epoch, receivedAt: receivedAt, sizes: sizes, readAt: readAt}
 		}
 	}
 }
