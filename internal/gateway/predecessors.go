@@ -66,8 +66,8 @@ func (g *Gateway) needsETagSearch(write *pendingWrite) bool {
 
 // newPredecessorQuery returns the query for the outcome of write and, if searchesETag is set, for its ETag.
 func newPredecessorQuery(write *pendingWrite, searchesETag bool) *metadatarpc.Write {
-	query := &metadatarpc.Write{Operation: metadatarpc.OperationFindOutcome, Stamp: write.Stamp, Format3Fingerprint: write.Format3Fingerprint, Details: write.Details}
-	if query.Object.Creator = write.Object.Creator; searchesETag {
+	query := &metadatarpc.Write{Operation: metadatarpc.OperationFindOutcome, Stamp: write.Stamp, Format3Fingerprint: write.Format3Fingerprint}
+	if query.Object.Creator, query.Details = write.Object.Creator, write.Details; searchesETag {
 		query.Conditions, query.Object.ETag, query.Object.ContentDigest = write.Conditions, write.Object.ETag, write.Object.ContentDigest
 		query.Details = new(*write.ensureDetails())
 		query.Details.ETagSearch = metadatarpc.ETagSearchRequested

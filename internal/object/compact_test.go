@@ -108,7 +108,8 @@ func TestCompactFormKeepsAnyValues(t *testing.T) {
 			Size: piece.Length, Pieces: []Piece{piece}, ETag: rapid.Make[ETag]().Draw(t, "etag"), Creator: rapid.Make[Request]().Draw(t, "creator"),
 			ModifiedAt: rapid.Int64().Draw(t, "modified"), WrittenAt: clustermap.ClusterTime(rapid.Int64().Draw(t, "written")),
 			WriterNumber: WriterNumber(rapid.Uint32().Draw(t, "writer")), WriterJob: text.Draw(t, "job"),
-			ContentCheck: ContentCheck(rapid.IntRange(0, 3).Draw(t, "check")), ContentDigest: rapid.OneOf(rapid.Just(ContentDigest{}), rapid.Make[ContentDigest]()).Draw(t, "digest"),
+			ContentCheck:  ContentCheck(rapid.IntRange(0, 3).Draw(t, "check")),
+			ContentDigest: rapid.OneOf(rapid.Just(ContentDigest{}), rapid.Make[ContentDigest]()).Draw(t, "digest"),
 		}
 		version.Attributes.Checksum = Checksum{Algorithm: kind.algorithm, Value: rapid.SliceOfN(rapid.Byte(), kind.byteCount, kind.byteCount).Draw(t, "value")}
 		for range rapid.IntRange(0, 3).Draw(t, "header count") {
