@@ -100,6 +100,16 @@ func (s latencySummary) countSeconds(minRatio float64) (count int) {
 
 func (s latencySummary) countLateSeconds() int { return s.countSeconds(math.SmallestNonzeroFloat64) }
 
+// getTypicalLateRatio returns the ratio of the median gateway, which a minority of gateways with lossy links does not raise (bug 1371).
+func (s latencySummary) getTypicalLateRatio() float64 {
+	ratios := make([]float64, len(s.observers))
+	for index, observer := range s.observers {
+		ratios[index] = observer.getLateRatio()
+	}
+	slices.Sort(ratios)
+	return (ratios[(len(ratios)-1)/2] + ratios[len(ratios)/2]) / 2
+}
+
 // isLateForMajority reports whether most gateways share the late pings, which one slow link does not cause.
 func (s latencySummary) isLateForMajority() bool {
 	return quorum.CountVotes(s.observers, func(observer pingBucket) bool {
@@ -141,7 +151,7 @@ func getMedianLateRatio(members []clustermap.IncarnationID, summaries map[cluste
 	var ratios []float64
 	for _, member := range members {
 		if summary := summaries[member]; summary.countSeconds(0) >= slowSecondCount {
-			ratios = append(ratios, summary.total.getLateRatio())
+			ratios = append(ratios, summary.getTypicalLateRatio())
 		}
 	}
 	return getLowerMedian(ratios)

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
-	"tenure/internal/platform/knownissue"
 )
 
 // Each zone has one gateway. With 30% of the packets lost each way, half of the pings that enter or leave zone 0 are late.
@@ -37,13 +36,7 @@ func TestMembersOfALossyZoneAreSlow(t *testing.T) {
 		policy.summaries[incarnation], policy.candidates = summary, append(policy.candidates, incarnation)
 	}
 	policy.updateMembers(draft)
-	var violation error
 	for _, member := range draft.Members {
-		if !isInLossyZone(member.Incarnation) {
-			require.False(t, member.Slow, member.Name)
-		} else if !member.Slow {
-			violation = fmt.Errorf("%s keeps its shards, although half of the pings of two of three gateways are late", member.Name)
-		}
+		require.Equal(t, isInLossyZone(member.Incarnation), member.Slow, member.Name)
 	}
-	knownissue.Check(t, 1371, violation)
 }

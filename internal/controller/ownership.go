@@ -50,11 +50,19 @@ type ownershipManager struct {
 	assignAt     time.Duration // No shard is assigned before this time.
 	sealing      map[clustermap.IncarnationID]bool
 	lastSealedAt clustermap.Version
-	preparer     *takeoverPreparer
+	// slowSeals has, by name, each slow member that was sealed while its process ran. That joins again at once, and is still slow.
+	slowSeals map[string]slowSeal
+	preparer  *takeoverPreparer
 	// deficitPublishedAt is that of liveness.Snapshot.
 	deficitPublishedAt time.Duration
 	// predecessors holds the members from before the term, if this process was none of them, until one is found running.
 	predecessors []clustermap.Member
+}
+
+// slowSeal passes Member.SlowCount on to an incarnation that joins before expiresAt.
+type slowSeal struct {
+	slowCount uint8
+	expiresAt time.Duration
 }
 
 // checkAdmission refuses an incarnation whose fence exists: it may have been
@@ -127,6 +135,10 @@ func (o *ownershipManager) admitMember(draft *clustermap.Draft, node clustermap.
 		}
 	}
 	draft.AddMember(node, incarnation)
+	if seal := o.slowSeals[node.Name]; o.runtime.Now() < seal.expiresAt {
+		draft.SetSlow(incarnation, true, seal.slowCount)
+	}
+	delete(o.slowSeals, node.Name)
 	o.extendStartupDelay(len(draft.Members))
 	o.logger.Info("admitting a metadata server", "name", node.Name, "incarnation", incarnation)
 }
@@ -251,7 +263,11 @@ func (o *ownershipManager) reconcileOwnership(draft *clustermap.Draft) (resignat
 		transition.Apply(draft, o.options.MaxConcurrentMoves)
 		switch transition.Kind {
 		case liveness.Seal:
-			o.startSeal(*draft.FindMember(transition.Member), transition.Reason)
+			member := *draft.FindMember(transition.Member)
+			if member.Slow && snapshot.GetState(member.Incarnation) != liveness.StateExited {
+				o.slowSeals[member.Name] = slowSeal{slowCount: member.SlowCount, expiresAt: now + relapseExpiry}
+			}
+			o.startSeal(member, transition.Reason)
 			snapshot.SetState(transition.Member, liveness.StateSealing)
 		case liveness.SetDeficit:
 			o.logger.Warn("the controller's links have changed", "lacks", transition.Deficit)

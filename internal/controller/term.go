@@ -71,7 +71,7 @@ func newTerm(dependencies Dependencies, options *Options, detector *detector, co
 	t.ownership = &ownershipManager{
 		maps: t, endpoint: endpoint, runtime: runtime, backend: dependencies.Backend, options: options, logger: dependencies.Logger,
 		logWitnesses: dependencies.LogWitnesses, detector: detector, gateways: t.gateways, sealCount: &counters.sealCount, self: self, startedAt: runtime.Now(),
-		sealing: map[clustermap.IncarnationID]bool{}, deficitPublishedAt: runtime.Now(),
+		sealing: map[clustermap.IncarnationID]bool{}, slowSeals: map[string]slowSeal{}, deficitPublishedAt: runtime.Now(),
 	}
 	t.changes = &changeExecutor{
 		maps: t, endpoint: endpoint, runtime: runtime, watcher: dependencies.Watcher, options: options, logger: dependencies.Logger,

@@ -62,3 +62,19 @@ func TestOwnerThatWorksBetweenItsPausesIsNotSealed(t *testing.T) {
 		f.requireNoSeal()
 	})
 }
+
+// Its next incarnation joins at once, and would get shards until its pings have been late for another 5 s (bug 1371).
+func TestSlowOwnerThatStallsDuringItsReleaseIsSealedAndStaysSlow(t *testing.T) {
+	runPlacementTest(t, newNetworkedScenario(3, 24), func(f *placementFixture) {
+		f.startCreates(100 * time.Millisecond)
+		owner := f.findMetadataNode(false)
+		incarnation := owner.metadata.Server.GetReport().Incarnation
+		f.DegradeLinks(simulator.Degradation{Source: owner.name, Delay: 150 * time.Millisecond}) // Such late answers rule out an early seal.
+		f.waitForCondition("the owner is not slow", evacuationTimeout, func() bool { return f.maps.latest.FindMember(incarnation).Slow })
+		f.pauseRepeatedly(owner, 1400*time.Millisecond, 0, 1)
+		require.Nil(t, f.maps.latest.FindMember(incarnation))
+		f.waitForCondition("the owner has not joined", 5*time.Second, func() bool { return f.maps.latest.FindMemberByName(owner.name) != nil })
+		require.True(t, f.maps.latest.FindMemberByName(owner.name).Slow)
+		f.requireNoMove(10 * time.Second)
+	})
+}

@@ -18,7 +18,7 @@ Its next incarnation is on probation, and gets no shards while the pauses contin
 | The sum, for every member | It sealed an idle, throttled member six times in `TestThrottledMemberKeepsItsLease`, with no gain for any request |
 | **The sum, for a member with clients** | Chosen |
 
-**Result.** On processes, 26 rounds with runs of 10 to 460 ms had a longest request of 3.4 s. That was before the condition of clients was added.
+**Result.** On processes, 26 rounds with runs of 10 to 460 ms had a longest request of 3.4 s, and 26 with the final code one of 3.2 s.
 
 **Cost.** An owner that runs for up to about 0.5 s between pauses of 1.4 s is sealed too, although its requests wait no longer than one pause. If half of the members stall, none is sealed for it.
 

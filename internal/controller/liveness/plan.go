@@ -189,6 +189,12 @@ func (p *planner) planSeals() {
 		if reason == "" && (trustsProbes && !state.IsReachable() || p.isPartitioned(member.Incarnation)) && p.mustReleaseShards(member) {
 			reason = "it must release shards, and is unreachable"
 		}
+		// A release takes about 20 round trips, during many of which requests wait. One that is merely large delays no probe (bug 1371).
+		row := p.Rows[member.Incarnation]
+		hasStalled := row.HasClients && (state == StateLate || row.IsSuspected)
+		if reason == "" && trustsProbes && member.Slow && hasStalled && p.mustReleaseShards(member) {
+			reason = "it is slow, and has stalled during a release"
+		}
 		if state == StateSealing {
 			p.sealed[member.Incarnation] = true
 		} else if reason != "" && member.Incarnation != p.Self {
@@ -225,8 +231,11 @@ func (p *planner) findReasonToResign() string {
 
 // hasOtherRecentlySlowMember reports whether another member was slow shortly before the slow controller self, or since.
 // The controller's own work may then be what makes a member late, and a handover would not help.
+// If another zone can lead, the members of its own do not count, since that zone's links may be the cause (bug 1371).
 func (p *planner) hasOtherRecentlySlowMember(self *clustermap.Member) bool {
+	hasOtherZone := slices.ContainsFunc(p.draft.Members, func(other clustermap.Member) bool { return other.Zone != self.Zone && other.IsEligible() })
 	return slices.ContainsFunc(p.draft.Members, func(other clustermap.Member) bool {
-		return other.Incarnation != self.Incarnation && other.SlowCount > 0 && (other.Slow || other.SlowChangedAt.Add(recentSlownessPeriod) > self.SlowChangedAt)
+		isIgnored := other.Incarnation == self.Incarnation || hasOtherZone && other.Zone == self.Zone
+		return !isIgnored && other.SlowCount > 0 && (other.Slow || other.SlowChangedAt.Add(recentSlownessPeriod) > self.SlowChangedAt)
 	})
 }

@@ -113,7 +113,7 @@ func (s *scenario) addMember(name string, attributes []string) {
 	row, shardCount, isReleasing := liveness.Row{State: liveness.StateResponsive}, 1, false
 	flags := map[string]*bool{
 		"draining": &member.Draining, "isolated": &member.Isolated, "slow": &member.Slow, "dedicated": &member.Dedicated,
-		"suspected": &row.IsSuspected, "probation": &row.IsOnProbation, "releasing": &isReleasing,
+		"suspected": &row.IsSuspected, "probation": &row.IsOnProbation, "releasing": &isReleasing, "clients": &row.HasClients,
 	}
 	setters := map[string]func(value string){
 		"controller": func(string) { s.current.Controller = id },

@@ -60,6 +60,8 @@ type Row struct {
 	State State
 	// IsSuspected is set while a takeover from the member is likely enough to prepare it.
 	IsSuspected bool
+	// HasClients is set if the member has reported requests in its latest answer, or before its recent pauses.
+	HasClients bool
 	// IsOnProbation is set from the expiry of a lease under the member's name until it has renewed on time for a lease duration.
 	// A server with slow links to the backend joins again at once, and would otherwise hold shards that it mostly does not serve.
 	IsOnProbation bool

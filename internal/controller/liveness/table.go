@@ -105,7 +105,7 @@ func (t *Table) DescribeSelf(now time.Duration, controller clustermap.Incarnatio
 func (t *Table) GetRow(record *Record) Row {
 	return Row{
 		State: t.getState(record), IsSuspected: record.lease.isSuspected || record.silence.isActive(),
-		IsOnProbation: t.probationNames[record.Member.Name], LeaseAge: record.lease.age,
+		IsOnProbation: t.probationNames[record.Member.Name], LeaseAge: record.lease.age, HasClients: record.probes.reply.IsServing || record.stalls.hasClients,
 		LeadingAt: record.probes.leadingAt, Utilization: record.probes.reply.Utilization, Deficit: record.probes.reply.Deficit,
 	}
 }
