@@ -54,7 +54,7 @@ Five a minute would then have kept half of 100 owners empty, or as many as the l
 ## What a map costs
 
 An owner runs a round of the witnesses for each map that it reads (R35). It did so ahead of its commits only if no shard moved at all, so in a large cluster the next answers of every owner waited for that round.
-Now only a move of its own shards, or a change of the members or the controller, is adopted first. With 20 ms to the backend and to the witnesses, a simulated create of another owner took 64 ms twice during a move, and now takes 43 ms like any other.
+Now only a move of its own shards, or a change of the members or the controller, is adopted first. With 20 ms to the backend and to the witnesses, a simulated create of another owner took 64 ms twice during a move, and now takes 43 ms like any other. About one in a thousand takes 64 ms without any move or round, so the test counts rounds instead.
 An independent model counted 13 such answers a second before and 5 after, among 12 real owners. **Cost:** the followers of such an owner get the map one round later, and 250 ms later once if its witnesses have stopped answering.
 
 Two of a move's three maps concern only one owner, so only that one is told. That saves 30% of the rounds that moves cause: see the table. Of the 2.8 rounds a second that remain without any move, about 2.1 are for the periodic checkpoints of 21 shards, which could share one.

@@ -21,44 +21,52 @@ func (f *placementFixture) listOwnedShards(n *node) (owned []clustermap.ShardID)
 	return owned
 }
 
-// startSerialCreates creates one object after another in shard, and appends the latency of each to the result.
-func (f *placementFixture) startSerialCreates(shard clustermap.ShardID) *[]time.Duration {
-	latencies := new([]time.Duration)
+// startSerialCreates creates one object after another in shard.
+func (f *placementFixture) startSerialCreates(shard clustermap.ShardID) {
 	f.startTask(func() {
 		for sender := (&client{workload: f.workload, id: int(shard)}); !f.isStopping; {
-			if key, startedAt := f.generateName(coldPrefix), f.Now(); f.getShardID(key) == shard {
+			if key := f.generateName(coldPrefix); f.getShardID(key) == shard {
 				f.createObject(sender, key)
-				*latencies = append(*latencies, f.Now()-startedAt)
 			}
 		}
 	})
-	return latencies
 }
 
-// A copy runs beside its put, and a round follows it. With equal delays to the backend and the witnesses, a round thus adds one delay to a create.
-func TestMoveBetweenOtherOwnersAddsNoRoundToACommit(t *testing.T) {
-	const delay = 20 * time.Millisecond
-	runPlacementSeeds(t, newNetworkedScenario(6, 6), 3, func(f *placementFixture) {
-		drained, ownerLatencies := f.findMetadataNode(false), map[*node]*[]time.Duration{}
-		for _, owner := range f.listNodes(roleMetadata) {
-			for _, server := range slices.Concat(f.listNodes(roleStorage), f.listNodes(roleBackend)) {
-				f.DegradeLinks(simulator.Degradation{Source: owner.getPeer().Address, Destination: server.getPeer().Address, Delay: delay})
-			}
-			if owner != drained {
-				ownerLatencies[owner] = f.startSerialCreates(f.listOwnedShards(owner)[0])
-			}
+// countUnobservedAdoptions counts the maps that owner adopts without having just ended a round. Its next answers then wait for one.
+func (f *placementFixture) countUnobservedAdoptions(owner *node) *int {
+	count, getRoundCount := new(int), func() uint64 { return owner.metadata.Server.GetStatistics().WitnessRoundCount }
+	var earlierRoundCount uint64
+	f.startTask(func() {
+		for ; !f.isStopping; f.Sleep(time.Millisecond) {
+			earlierRoundCount = getRoundCount()
 		}
-		f.Sleep(3 * time.Second)
-		for _, latencies := range ownerLatencies {
-			*latencies = nil
+	})
+	owner.metadata.Watcher.Subscribe(func() {
+		if getRoundCount() == earlierRoundCount {
+			*count++
+		}
+	})
+	return count
+}
+
+func TestMoveBetweenOtherOwnersAddsNoRoundToACommit(t *testing.T) {
+	runPlacementSeeds(t, newNetworkedScenario(6, 6), 3, func(f *placementFixture) {
+		f.useNetworkLatency()
+		drained, counts := f.findMetadataNode(false), map[*node]*int{}
+		others := slices.DeleteFunc(slices.Clone(f.listNodes(roleMetadata)), func(n *node) bool { return n == drained })
+		for _, owner := range others {
+			f.startSerialCreates(f.listOwnedShards(owner)[0])
+		}
+		f.Sleep(time.Second)
+		for _, owner := range others {
+			counts[owner] = f.countUnobservedAdoptions(owner)
 		}
 		f.drainNode(drained)
 		f.waitUntilEmpty(drained, 2*time.Second)
-		f.Sleep(time.Second)
-		for owner, latencies := range ownerLatencies {
-			if f.countShards(owner) == 1 {
-				require.Less(t, slices.Max(*latencies), slices.Min(*latencies)+delay/2, "owner=%s latencies=%v", owner.name, *latencies)
-			}
+		f.Sleep(100 * time.Millisecond)
+		for _, owner := range others {
+			isReceiver := f.countShards(owner) > 1
+			require.Equal(t, isReceiver, *counts[owner] > 0, "owner=%s count=%d", owner.name, *counts[owner])
 		}
 	})
 }
@@ -90,13 +98,13 @@ func TestOwnerAdoptsAMoveBetweenOtherOwnersWhileNoWitnessAnswers(t *testing.T) {
 
 // A move has three maps: its request, the assignment and the finished open. Only the second concerns the other owners.
 func TestOtherOwnersReadOnlyTheAssignmentOfAMove(t *testing.T) {
-	runPlacementSeeds(t, newPlacementScenario(6, 2, 6), 3, func(f *placementFixture) {
+	laggingCount := 0 // It covers several seeds, since a map that also advances the cluster time goes to every member.
+	runPlacementSeeds(t, newPlacementScenario(6, 2, 6), 6, func(f *placementFixture) {
 		drained := f.findMetadataNode(false)
 		shard := f.listOwnedShards(drained)[0]
 		f.drainNode(drained)
 		f.waitUntilEmpty(drained, time.Second)
 		f.Sleep(10 * time.Millisecond)
-		laggingCount := 0
 		for _, n := range f.listNodes(roleMetadata) {
 			known := n.metadata.Watcher.GetMap().Shards[shard]
 			require.Equal(t, f.maps.latest.Shards[shard].Owner, known.Owner, n.name)
@@ -105,10 +113,10 @@ func TestOtherOwnersReadOnlyTheAssignmentOfAMove(t *testing.T) {
 				laggingCount++
 			}
 		}
-		require.Positive(t, laggingCount)
 		f.Sleep(f.scenario.Options.Watcher.PollInterval + 10*time.Millisecond)
 		for _, n := range f.listNodes(roleMetadata) {
 			require.Equal(t, f.maps.latest.Shards, n.metadata.Watcher.GetMap().Shards, n.name)
 		}
 	})
+	require.Positive(t, laggingCount)
 }
