@@ -106,6 +106,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [Where the time goes on four cores](time-on-four-cores.md)
 - [The disk's slow state, and the owners' cores](disk-bursts-and-owner-cores.md)
 - [What delays requests in a full cache](refresh-bursts.md)
+- [A full cache's first refreshes on 840 servers](refreshes-on-840-servers.md)
 - [The transport between nodes](transport.md)
 - [The cost of TLS between nodes](node-tls.md)
 - [Hashing several bodies at once](body-hashing.md)
@@ -149,6 +150,7 @@ A file describes the code of its time. [bugs/](bugs) has one file for each bug, 
 - [The seventh release beside three earlier builds and the floor](seventh-release-comparisons.md)
 - [What the eighth release's fixes cost in speed](cost-of-the-eighth-release.md)
 - [The figures of runs on separate machines](figures-on-separate-machines.md)
+- [Speed on separate machines](speed-on-separate-machines.md)
 - [Tiers of tests, and lanes in CI](test-tiers.md)
 - [A schema for each type, in place of one digest](schemas.md)
 - [A cluster version that every frame carries](cluster-version.md), with a rehearsal, and the first upgrade from a real release

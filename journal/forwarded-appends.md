@@ -44,6 +44,20 @@ In the first row, a cut of all links between storage servers failed no request, 
 On an idle machine, `closed:512` of `scripts/bench-cores` with TLS made 20,900, 33,600, 31,100 and 33,900 creates/s directly, and 28,500, 35,500, 37,100 and 34,300 at `ea46f5fb`, which forwarded at most 2 of 3,600 batches.
 When the load generator shared the four busy cores, it forwarded 48%, and made 18,300 against 20,200 (one run each).
 
+## Costs beside faults
+
+An independent model measured these on processes. A trial that fails has already used the congested link, so it takes bandwidth from the direct appends.
+
+| Case | With forwarding | `c647f681` |
+|---|---|---|
+| All links between storage servers cut, or at 500 kbit/s: creates/s | 193 to 290 | 296 to 302 |
+| The same: longest request | 2.5 s | 0.7 s |
+| The same under overload: creates/s | 33 to 40% fewer | |
+| The gateway's link falls to a fifth while those links are slow too: longest request | 9.1 s | |
+| Volumes of 2 MiB: connections of 20 storage servers | From 354 to 610 in 20 s | A constant 280 |
+
+The connections grow because a former partner stays connected for the idle timeout of 60 s. So the bound of about five partners holds only while volumes last longer than that.
+
 ## On separate machines
 
 Not measured yet.
