@@ -2,12 +2,12 @@
  * The quorums of a round and of a check, with the reserve witness and changes of the lists (R35). See docs/protocols/witnesses.md.
  *
  * The backend is a sequence of puts, each a map or a batch, and a rollback keeps any prefix. A record is the highest position that a witness has seen.
- * Each server is on its own host, and may be silent in any call. A set of servers is a bit mask.
+ * Each server may be silent in any call. A set of servers is a bit mask.
  *
  *   Map  Witnesses  Fallback list
  *   0    0 to 4     none            before cluster version 13
  *   1    0 to 4     0 to 5
- *   2    1 to 5     1 to 6          server 0 has left
+ *   2    1 to 5     1 to 6          server 0 has left, and two hosts or one zone have servers 1 to 4, so 5 and 6 are a quorum
  *   3    3 to 6     3 to 6          four servers remain, so any two are a quorum
  *
  * The counted exceptions are omitted, since they have no guarantee. rollback.pml covers the boots, the waivers and the order of the calls.
@@ -34,7 +34,7 @@ hidden byte size[ALL_SERVERS + 1];
 #else
 #define has_write_quorum(set, map) (has_majority(set, map) || has_fallback_quorum(set, map))
 #endif
-#define has_fallback_quorum(set, map) (size[(set) & get_fallback(map)] >= (size[get_fallback(map)] < 6 -> 2 : 3))
+#define has_fallback_quorum(set, map) (size[(set) & get_fallback(map)] >= (size[get_fallback(map)] < 6 -> 2 : 3) || (map) == 2 && ((set) & 96) == 96)
 
 #define has_half(set, map) (2 * size[(set) & get_witnesses(map)] >= size[get_witnesses(map)])
 #ifdef MUTANT_CHECK_ONLY_ASKS_RESERVE

@@ -118,6 +118,9 @@ func (s *Server) GetStatistics() metadatarpc.Statistics {
 		return statistics
 	}
 	log := current.log.GetStatistics()
+	if log.RoundErr != nil {
+		statistics.RecentFailure = "the answer to a write waits: " + log.RoundErr.Error()
+	}
 	statistics.UnprotectedCount, statistics.WitnessRoundCount = log.UnprotectedCount, log.RoundCount
 	statistics.BatchCount, statistics.LogBytes, statistics.FenceCheckCount = log.CommittedSequence, log.AppendedBytes, log.FenceCheckCount
 	statistics.WaitingRequests, statistics.CommitLatency = log.WaiterCount, log.CommitLatency

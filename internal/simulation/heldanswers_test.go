@@ -155,6 +155,28 @@ func TestDrainsOfDeadWitnessesReleaseTheHeldAnswers(t *testing.T) {
 	})
 }
 
+// The first two hosts have two witnesses each (bug 1740).
+func TestWritesStayProtectedBesideTwoLostHostsOfFour(t *testing.T) {
+	t.Parallel()
+	runRollbackScenario(t, 1, Scenario{StorageCount: 8, HostCount: 4}, func(f *rollbackFixture) {
+		servers := f.listNodes(roleStorage)
+		f.injectIntoEach([]*node{servers[0], servers[1], servers[4], servers[5]}, f.crashNode)
+		requireProtectedWrites(t, f.cluster, 1)
+	})
+}
+
+func TestOwnerReportsWhyItsAnswersWait(t *testing.T) {
+	t.Parallel()
+	runRollbackFixture(t, 1, 3, func(f *rollbackFixture) {
+		resume := f.stallAllWitnesses(nil)
+		require.Error(t, f.callGateway(f.writer, maxOutage, deleteKey))
+		require.Contains(t, f.owner.metadata.Server.GetStatistics().RecentFailure, "no record: storage-0, storage-1, storage-2")
+		resume()
+		require.NoError(t, f.callGateway(f.writer, maxOutage, deleteKey))
+		require.Empty(t, f.owner.metadata.Server.GetStatistics().RecentFailure)
+	})
+}
+
 // TestSeedsWithSilentWitnesses runs a fiftieth as many seeds as TestSeeds (R35).
 func TestSeedsWithSilentWitnesses(t *testing.T) {
 	t.Parallel()

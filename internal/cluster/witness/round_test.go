@@ -141,3 +141,36 @@ func TestRunningServerReadsTheRecordOfTheReserveWitness(t *testing.T) {
 		require.Len(t, f.publisher.collectWitnessRecords(buildFallbackMap("bcdefh")).Records, 1)
 	})
 }
+
+// In each layout, character i is the host, and the zone, of storage server i.
+func TestLossOfTwoHostsOrOneZoneBlocksNoWriteAndNoCheckMissesItsQuorum(t *testing.T) {
+	t.Parallel()
+	for _, layout := range []struct{ hosts, zones string }{
+		{"01230123", "00000000"}, {"000123", "000000"}, {"000012", "000000"}, {"0123401234", "0000000000"},
+		{"012345", "000012"}, {"01234545", "00001212"}, {"012345", "000011"}, {"012012012", "012012012"},
+	} {
+		current := buildFallbackMap("abcdefghij"[:len(layout.hosts)])
+		for index := range current.StorageServers {
+			current.StorageServers[index].Host, current.StorageServers[index].Zone = layout.hosts[index:index+1], layout.zones[index:index+1]
+		}
+		requireWrites := func(isLost func(clustermap.Node) bool) {
+			isRunning, isRunningAtCheck := map[string]bool{}, map[string]bool{}
+			var remaining []clustermap.Node
+			for _, server := range current.StorageServers {
+				if isRunningAtCheck[server.Name] = isLost(server.Node); !isLost(server.Node) {
+					isRunning[server.Name], remaining = true, append(remaining, server.Node)
+				}
+			}
+			if rollback.SpansHosts(remaining) {
+				require.Empty(t, ListBlockingWitnesses(current, time.Minute, isRunning), "layout=%v", layout)
+				require.NotEmpty(t, ListAwaitedWitnesses(current, time.Minute, isRunningAtCheck), "layout=%v remaining=%v", layout, remaining)
+			}
+		}
+		for _, first := range current.StorageServers {
+			requireWrites(func(node clustermap.Node) bool { return node.Zone == first.Zone })
+			for _, second := range current.StorageServers {
+				requireWrites(func(node clustermap.Node) bool { return node.Host == first.Host || node.Host == second.Host })
+			}
+		}
+	}
+}

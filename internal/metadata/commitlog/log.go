@@ -66,6 +66,8 @@ type Statistics struct {
 	// UnprotectedCount counts the waiters of batches that were released without protection, and such seals and changes of the whole process (R35).
 	// RoundCount counts the calls of RecordCommit and ProtectCommit.
 	UnprotectedCount, RoundCount uint64
+	// RoundErr is set while answers wait for another round after one that has failed.
+	RoundErr error
 	// CommitLatency is the recent mean time of a put plus a fence get.
 	CommitLatency time.Duration
 }

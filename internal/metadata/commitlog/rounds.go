@@ -23,6 +23,7 @@ func (l *Log) runRounds() {
 	p := &l.protection
 	var lastErr error
 	for l.mutex.Lock(); l.released < l.writtenPrefix && l.ctx.Err() == nil; l.mutex.Lock() {
+		l.statistics.RoundErr = lastErr
 		delay, writtenPrefix := sched.Forever, l.writtenPrefix
 		if l.released >= p.attempted {
 			if delay = 0; l.isAwaitingCopy(l.pending[0]) {
@@ -43,7 +44,7 @@ func (l *Log) runRounds() {
 		}
 		lastErr = err
 	}
-	p.isRunning = false
+	p.isRunning, l.statistics.RoundErr = false, nil
 	l.mutex.Unlock()
 }
 
