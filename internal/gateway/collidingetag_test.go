@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"crypto/md5"
+	"crypto/sha256"
 	"strings"
 	"testing"
 	"time"
@@ -34,6 +35,10 @@ func (f *fixture) uploadHashedPart(key, content string, conditions object.Condit
 
 func (f *fixture) copyContent(key, content string) object.WriteResult {
 	f.requirePut(newPut("source", content, "", unconditional))
+	return f.copySource(key)
+}
+
+func (f *fixture) copySource(key string) object.WriteResult {
 	return f.requireResult(f.CopyObject(&object.CopyInput{Write: *newWrite(key, "", unconditional), Source: object.CopySource{Name: getName("source")}}))
 }
 
@@ -50,6 +55,10 @@ var contentWriters = map[string]func(f *fixture, content string) object.WriteRes
 		return f.requirePut(newHashedPut("key", content+strings.Repeat("x", 2<<20), unconditional))
 	},
 	"copy": func(f *fixture, content string) object.WriteResult { return f.copyContent("key", content) },
+	"copy of a version with a digest": func(f *fixture, content string) object.WriteResult {
+		f.requirePut(newHashedPut("source", content, unconditional))
+		return f.copySource("key")
+	},
 	"upload": func(f *fixture, content string) object.WriteResult {
 		return f.uploadHashedPart("key", content, unconditional)
 	},
@@ -113,6 +122,39 @@ func TestVersionOfAReplaceOrAPatchHasADigest(t *testing.T) {
 		require.Equal(t, patched.ETag, f.requirePut(newHashedPut("document", "[1]", unconditional)).ETag)
 	})
 }
+
+func TestCopyHashesOnlyWhatItsSourceHasNoDigestOf(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		getDigest := func(content string) object.ContentDigest {
+			return object.TruncateSHA256(sha256.Sum256([]byte(content)))
+		}
+		// Only a copy that computes no SHA-256 has the digest that this source reports.
+		source := newPut("source", "content", "", unconditional)
+		source.Body = presetSHA256Body{hashedBody{source.Body.(stringBody)}, sha256.Sum256([]byte("preset"))}
+		f.requirePut(source)
+		f.copySource("whole")
+		require.Equal(t, getDigest("preset"), f.requireContent("whole", "content").ContentDigest)
+
+		completion := f.uploadParts("range", "con")
+		part := &object.PartCopyInput{Write: *newWrite("range", "", unconditional), Source: object.CopySource{Name: getName("source"), Length: 3}}
+		part.PartName = object.PartName{UploadID: completion.UploadID, PartNumber: 1}
+		f.requireResult(f.UploadPartCopy(part))
+		f.requireResult(f.CompleteUpload(completion))
+		f.uploadHashedPart("source", "con", unconditional)
+		require.Equal(t, f.requireContent("source", "con").ContentDigest, f.requireContent("range", "con").ContentDigest)
+
+		f.copySource("multipart")
+		require.Equal(t, getDigest("con"), f.requireContent("multipart", "con").ContentDigest)
+	})
+}
+
+// presetSHA256Body reports sum as its SHA-256.
+type presetSHA256Body struct {
+	hashedBody
+	sum [sha256.Size]byte
+}
+
+func (b presetSHA256Body) GetSHA256() [sha256.Size]byte { return b.sum }
 
 // imitatingBody has the SHA-256 of its bytes, and claims the MD5 in tag.
 type imitatingBody struct {

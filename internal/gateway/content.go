@@ -14,6 +14,8 @@ import (
 type bodyHashing struct {
 	body                            object.HashingBody
 	checksContent, hasContentDigest bool
+	// sourceDigest, if known, is the body's ContentDigest, which then needs no hash.
+	sourceDigest object.ContentDigest
 }
 
 // startHashing makes body compute its SHA-256, if it can, and write needs that for a ContentDigest (R28) or under the gateway's map (R41).
@@ -27,7 +29,10 @@ func (g *Gateway) startHashing(write *pendingWrite, body digestedBody) (hashing 
 		hashing.checksContent = bucket != nil && bucket.IsContentAddressed(write.name.Key)
 	}
 	hashing.hasContentDigest = write.Object.ETag.Suffix == 0 && g.endpoint.GetClusterVersion().IsActive(object.DigestVersion)
-	if hashing.checksContent || hashing.hasContentDigest {
+	if copied, isCopy := body.(*digestingBody); isCopy {
+		hashing.sourceDigest = copied.sourceDigest
+	}
+	if hashing.checksContent || hashing.hasContentDigest && !hashing.sourceDigest.IsKnown() {
 		hashing.body.RequireSHA256()
 	}
 	return hashing
@@ -39,7 +44,10 @@ func (h bodyHashing) describeContent(key string, content *object.Object) {
 	if h.checksContent {
 		content.ContentCheck = object.CheckContent(key, h.body.GetSHA256())
 	}
-	if h.hasContentDigest {
+	if !h.hasContentDigest {
+		return
+	}
+	if content.ContentDigest = h.sourceDigest; !h.sourceDigest.IsKnown() {
 		content.ContentDigest = object.TruncateSHA256(h.body.GetSHA256())
 	}
 }

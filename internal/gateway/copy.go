@@ -131,7 +131,11 @@ func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySou
 	if write.Details.KeepHeaders {
 		write.Object.Attributes.Headers = version.Attributes.Headers
 	}
-	return g.storeBody(write, newDigestingBody(clientBoundReader{reader, write.request.Client, source.ReportProgress}, cmp.Or(algorithm, version.Attributes.Checksum.Algorithm)), length)
+	body := newDigestingBody(clientBoundReader{reader, write.request.Client, source.ReportProgress}, cmp.Or(algorithm, version.Attributes.Checksum.Algorithm))
+	if length == version.Size && version.ETag.Suffix == 0 { // With a suffix, the digest may be that of the parts' digests.
+		body.sourceDigest = version.ContentDigest
+	}
+	return g.storeBody(write, body, length)
 }
 
 // suspendIfUnreachable frees the permit of write before a read of source that is likely to time out.
@@ -168,6 +172,8 @@ type digestingBody struct {
 	algorithm string
 	checksum  hash.Hash
 	sha256    hash.Hash
+	// sourceDigest is known if the bytes are those of a whole version that has the digest of its bytes.
+	sourceDigest object.ContentDigest
 }
 
 func newDigestingBody(source io.Reader, algorithm string) *digestingBody {

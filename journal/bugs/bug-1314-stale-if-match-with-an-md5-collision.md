@@ -18,7 +18,8 @@ A write that repeats the current or a recorded ETag with another digest gets an 
 | Comparing the bytes, as R31 does | Each identical overwrite reads two bodies, and a deleted version's bytes may be collected. |
 
 **Cost.** An object takes 17 more bytes in the log and the index, and a displaced ETag 15. A write without `If-Match` makes one more index lookup, which reads the backend only if the key had that ETag.
-A body whose signature or checksum has its SHA-256 needs no hash. Any other, a copy and a patched document now do, which is [5.5 µs for 8 KiB](../body-hashing.md) on EPYC.
+A body whose signature or checksum has its SHA-256 needs no hash. Any other and a patched document now do, which is [5.5 µs for 8 KiB](../body-hashing.md) on EPYC.
+So does a copy, unless it takes a whole source that has the digest of its bytes: hashing those too [made a large copy a fifth slower](../cost-of-the-eighth-release.md).
 
 | µs of CPU for each write: `scripts/bench peak` with signed bodies, 32 EPYC cores, three alternating runs | Before | After |
 |---|---|---|
