@@ -32,6 +32,8 @@ type pendingWrite struct {
 	deletedBuckets []clustermap.BucketID
 	// predecessors is the Predecessors of the bucket when a put began, in which its key may have had its ETag (R28).
 	predecessors []clustermap.BucketID
+	// searchedBuckets is the list of deleted buckets in which searchPredecessorsEarly has found no outcome.
+	searchedBuckets []clustermap.BucketID
 	// includesFormat1 is set if a gateway of format 1 may have sent an earlier attempt.
 	includesFormat1 bool
 	// format1 is then set if format 1, which normalized no parameter, gave the request other fingerprints than formats 2 and 3.

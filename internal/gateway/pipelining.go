@@ -56,6 +56,8 @@ func (g *Gateway) sendInTurn(write *pendingWrite) (*metadatarpc.Reply, error) {
 	wait := write.turn.WaitForSend
 	if write.isRefused() || write.format1 != (fingerprintPair{}) {
 		wait = write.turn.WaitForFinish
+	} else {
+		g.searchPredecessorsEarly(write)
 	}
 	for {
 		progress := g.waitForTurn(write, wait)

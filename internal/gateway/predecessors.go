@@ -18,12 +18,8 @@ func (g *Gateway) findEarlierOutcome(write *pendingWrite, deadline time.Duration
 	if g.watcher.GetMap().IsStampExpired(write.Stamp) {
 		return nil, metadatarpc.StatusStampExpired.GetError()
 	}
-	buckets := write.deletedBuckets
-	searchesETag := len(buckets)+len(write.predecessors) > 0 && g.needsETagSearch(write)
-	if searchesETag && len(buckets) == 0 {
-		buckets = write.predecessors
-	}
-	if len(buckets) == 0 {
+	buckets, searchesETag := g.listBucketsToSearch(write)
+	if len(buckets) == 0 || slices.Equal(buckets, write.searchedBuckets) {
 		return nil, nil
 	} else if write.mustNotWait {
 		return nil, errMustWait
@@ -56,6 +52,29 @@ func (g *Gateway) findEarlierOutcome(write *pendingWrite, deadline time.Duration
 		write.Details.ETagSearch = search
 	}
 	return nil, nil
+}
+
+// listBucketsToSearch returns the deleted buckets that may hold an outcome of write or, if searchesETag is set, its ETag.
+func (g *Gateway) listBucketsToSearch(write *pendingWrite) (buckets []clustermap.BucketID, searchesETag bool) {
+	searchesETag = len(write.deletedBuckets)+len(write.predecessors) > 0 && g.needsETagSearch(write)
+	if searchesETag && len(write.deletedBuckets) == 0 {
+		return write.predecessors, true
+	}
+	return write.deletedBuckets, searchesETag
+}
+
+// searchPredecessorsEarly runs findEarlierOutcome before the turn of a pipelined write, so that the queries of a chain overlap.
+// After an outcome or an error, the write repeats the search in its turn.
+func (g *Gateway) searchPredecessorsEarly(write *pendingWrite) {
+	buckets, _ := g.listBucketsToSearch(write)
+	if len(buckets) == 0 {
+		return
+	}
+	startedAt := g.endpoint.Runtime.Now()
+	if reply, err := g.findEarlierOutcome(write, write.getDeadline(startedAt)); reply == nil && err == nil {
+		write.searchedBuckets = buckets
+	}
+	write.turnWait += g.endpoint.Runtime.Now() - startedAt
 }
 
 // needsETagSearch reports whether an ETag of its key in a deleted bucket can change the ETag of write (R28).

@@ -4,10 +4,13 @@ import (
 	"crypto/md5"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/object"
+	"tenure/internal/object/pipeline"
+	"tenure/internal/simulation/simulator"
 )
 
 // deleteKeyAndRecreateBucket leaves the ETags of "key" in the oldest of deletionCount predecessors.
@@ -59,6 +62,33 @@ func TestCreateRepeatsAnETagOfADeletedBucketOnlyWithIdenticalBytes(t *testing.T)
 			stale := f.requirePut(newHashedPut("key", firstCollidingContent, ifAbsent))
 			f.deleteKeyAndRecreateBucket(1)
 			require.Equal(t, content == firstCollidingContent, f.requirePut(newHashedPut("key", content, ifAbsent)).ETag == stale.ETag)
+		})
+	}
+}
+
+// Bug 1720. A query that waits for the write's turn costs a chain one round trip for each write.
+func TestPipelinedWriteSearchesADeletedBucketOnceBeforeItsTurn(t *testing.T) {
+	for _, requestID := range []string{"", "id"} {
+		runFixture(t, func(f *fixture) {
+			f.requirePut(newPut("key", "A", "", ifAbsent))
+			f.deleteKeyAndRecreateBucket(1)
+			replace := newPut("key", "A", requestID, ifMatch(f.requirePut(newPut("key", "B", "", ifAbsent))))
+			order, callCount, earlyCallCount := pipeline.New(f.process), 0, 0
+			earlierTurn := order.AddTurn(replace.Bucket, replace.Key)
+			replace.Turn = order.AddTurn(replace.Bucket, replace.Key)
+			f.SetRequestObserver(func(message simulator.Message) {
+				if message.Source == f.process {
+					callCount++
+				}
+			})
+			f.process.Go(func() {
+				f.process.Sleep(100 * time.Millisecond)
+				earlyCallCount = callCount
+				earlierTurn.Finish()
+			})
+			require.NotZero(t, f.requirePut(replace).ETag.Suffix, "requestID=%q", requestID)
+			require.Equal(t, 1, earlyCallCount, "requestID=%q", requestID)
+			require.Equal(t, 2, callCount, "requestID=%q", requestID)
 		})
 	}
 }
