@@ -5,6 +5,7 @@
  * Replicas 0 and 1 have acknowledged a value, a client has the observation of that quorum, and all three have restarted.
  * Each restarts again at any time, on its disk or on one with or without the value. The value's group is merged last, and the others serve earlier.
  * An observation of two caught-up boots refuses the same disks as the first, so the model does not tell those two apart.
+ * With UPGRADE, the value precedes cluster version 13, before which no observation is provisional. Replica 0 then keeps its disk.
  */
 
 #define REPLICA_COUNT 3
@@ -30,6 +31,18 @@ bool omits_source[REPLICA_COUNT];
 #define merges_lineage is_in_sources(has_lineage)
 #endif
 
+#ifdef UPGRADE
+/* permits_omission is Membership.PermitsOmission. A disk without the value is older than the finalization. */
+bool is_finalized, permits_omission[REPLICA_COUNT];
+#ifdef MUTANT_OMIT_IF_FINALIZED
+#define can_omit is_finalized
+#else
+#define can_omit permits_omission[_pid]
+#endif
+#else
+#define can_omit true
+#endif
+
 #ifdef MUTANT_PERMIT_SMALLER
 #define has_changed (has_offer[_pid] && !offers_lineage[_pid] && merges_lineage)
 #elif defined(MUTANT_PERMIT_LARGER)
@@ -53,9 +66,16 @@ active [REPLICA_COUNT] proctype run_replica() {
 	fi;
 	do
 	:: d_step { take_boot() }
-	:: d_step { _pid != 0 && !is_caught_up[_pid] -> omits_source[_pid] = !omits_source[_pid]; is_merging[_pid] = false }
+	:: d_step { _pid != 0 && !is_caught_up[_pid] && can_omit -> omits_source[_pid] = !omits_source[_pid]; is_merging[_pid] = false }
 	:: d_step { has_value[_pid] = true; has_lineage[_pid] = true; take_boot() }
+#ifdef UPGRADE
+	:: d_step { _pid != 0 -> has_value[_pid] = false; has_lineage[_pid] = false; permits_omission[_pid] = false; omits_source[_pid] = false; take_boot() }
+	:: is_finalized = true
+	:: d_step { is_finalized && is_caught_up[_pid] -> permits_omission[_pid] = true }
+	:: d_step { !is_finalized && is_verified[_pid] && is_verified[peer] -> has_observation = false }
+#else
 	:: d_step { has_value[_pid] = false; has_lineage[_pid] = false; take_boot() }
+#endif
 	:: d_step { !is_caught_up[_pid] && has_changed -> take_boot() }
 	:: d_step { !is_caught_up[_pid] && !has_changed -> has_offer[_pid] = true; offers_lineage[_pid] = merges_lineage; is_merging[_pid] = true }
 	:: d_step { is_merging[_pid] && !is_serving[_pid] -> has_value[_pid] = is_in_sources(has_value); is_serving[_pid] = true }

@@ -63,6 +63,8 @@ check_catchup() {
 	for mutant in PERMIT_SMALLER PERMIT_LARGER CLAIM_OMITTED SUPERSEDE_EARLY; do
 		check_case catchup keeps_acknowledged_value "MUTANT_$mutant"
 	done
+	check_case catchup pass UPGRADE
+	check_case catchup keeps_acknowledged_value UPGRADE MUTANT_OMIT_IF_FINALIZED
 }
 
 check_content() {

@@ -16,6 +16,7 @@ import (
 	"tenure/internal/backend/localstore"
 	"tenure/internal/backend/placement"
 	"tenure/internal/backend/replication"
+	"tenure/internal/platform/clusterversion"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -45,6 +46,8 @@ type testCluster struct {
 	recovery *replication.Recovery
 	// listWitnessed, if set, is that of the servers that start later.
 	listWitnessed func(backend.Backend, []string) ([]backendrpc.Observation, error)
+	// version is active in the processes that start later.
+	version clusterversion.Version
 }
 
 type testServer struct {
@@ -65,8 +68,12 @@ func buildTopology(model backend.Model, serverCount int) backend.Topology {
 }
 
 func runCluster(t testing.TB, model backend.Model, serverCount int, seed uint64, test func(c *testCluster)) {
+	runClusterAtVersion(t, clusterversion.Latest, model, serverCount, seed, test)
+}
+
+func runClusterAtVersion(t testing.TB, version clusterversion.Version, model backend.Model, serverCount int, seed uint64, test func(c *testCluster)) {
 	require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
-		c := &testCluster{Simulator: s, t: t, topology: buildTopology(model, serverCount), options: replication.GetDefaultOptions()}
+		c := &testCluster{Simulator: s, t: t, topology: buildTopology(model, serverCount), options: replication.GetDefaultOptions(), version: version}
 		for index := range serverCount {
 			c.servers = append(c.servers, &testServer{disk: localstore.NewMemoryDisk()})
 			c.startServer(index)
@@ -95,8 +102,22 @@ func runOnBothModels(t *testing.T, seedCount uint64, test func(t *testing.T, c *
 	}
 }
 
+func (c *testCluster) setVersion(process *simulator.Process) {
+	process.SetVersionOptions(clusterversion.Options{Supported: clusterversion.GetSupported(), Active: c.version})
+}
+
+// finalizeUpgrade activates clusterversion.Latest in the client and in every server, all of which must run.
+func (c *testCluster) finalizeUpgrade() {
+	c.version = clusterversion.Latest
+	for _, node := range c.servers {
+		require.NoError(c.t, node.GetClusterVersion().Activate(c.version))
+	}
+	require.NoError(c.t, c.clientProcess.GetClusterVersion().Activate(c.version))
+}
+
 func (c *testCluster) startClient(name string, options client.Options) (*client.Client, *simulator.Process) {
 	process := c.StartProcess(name)
+	c.setVersion(process)
 	store, err := client.New(process.GetEndpoint(), c.topology, options)
 	require.NoError(c.t, err)
 	return store, process
@@ -111,6 +132,7 @@ func (c *testCluster) startProcess(node *testServer, topology backend.Topology, 
 	description := topology.Servers[index]
 	node.Process, node.exitErr = c.StartPeer(description.GetPeer()), nil
 	process := node.Process
+	c.setVersion(process)
 	node.server, err = replication.Start(c.t.Context(), replication.Dependencies{
 		Endpoint: node.GetEndpoint(), Topology: topology, Name: description.Name, Store: node.disk.Open(process, syncDuration), Recovery: c.recovery,
 		ListWitnessed: c.listWitnessed, Logger: slog.New(slog.DiscardHandler), Exit: func(reason error) {

@@ -133,6 +133,55 @@ func TestCorruptValueBesideASnapshotStaysUntilARecovery(t *testing.T) {
 	}
 }
 
+// No client has observed the value. Server 1 has missed a boot, so its disk and that of server 0 are both incomplete (R24).
+func TestUnobservedCorruptValueStaysBesideAnOldDisk(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		c.Sleep(time.Second) // The snapshot has Membership.PermitsOmission.
+		snapshots := c.cloneDisks(1)
+		c.restartServer(1, c.servers[1].disk)
+		c.waitForCatchUp(time.Second)
+		for index := range 2 {
+			c.putOnReplica(index, logPartition, "key", 1, "key")
+		}
+		c.crashAllServers()
+		c.servers[0].disk.CorruptValues(backend.ClassLog)
+		c.restartAllWithDisks(snapshots)
+		c.requireCorruptKeyStays(logPartition)
+	})
+}
+
+// Before cluster version 13, a quorum of the blocked boots supersedes the observation that refuses server 1.
+func TestCorruptValueBesideASnapshotStaysAfterAFinalization(t *testing.T) {
+	t.Parallel()
+	runClusterAtVersion(t, 12, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		c.corruptBesideSnapshot(logPartition)
+		c.restartAllWithDisks(nil)
+		c.Sleep(500 * time.Millisecond)
+		heal := c.isolateServer(2) // The same two servers form the next quorum.
+		putKeys(t, c.client, indexPartition, "later")
+		heal()
+		c.finalizeUpgrade()
+		c.requireCorruptKeyStays(logPartition)
+		c.restartAllWithDisks(nil)
+		c.requireCorruptKeyStays(logPartition)
+	})
+}
+
+// No server restarts between the finalization and the power loss.
+func TestCorruptValueOfAFailedPutBlocksNoCatchUpAfterAFinalization(t *testing.T) {
+	t.Parallel()
+	runClusterAtVersion(t, 12, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		c.finalizeUpgrade()
+		c.Sleep(time.Second)
+		c.putOnReplica(0, logPartition, "failed", 1, "failed")
+		c.crashAllServers()
+		c.servers[0].disk.CorruptValues(backend.ClassLog)
+		c.restartAllWithDisks(nil)
+		c.waitForCatchUp(5 * time.Second)
+	})
+}
+
 // The peers catch up without server 0, and later cover the exclusion of its next boot.
 func TestCorruptValueStaysAfterAnOperatorHasExcludedItsServer(t *testing.T) {
 	t.Parallel()
@@ -157,6 +206,7 @@ func TestSnapshotIsRefusedIfItsCatchUpLosesTheOnlyCopy(t *testing.T) {
 	t.Parallel()
 	for _, isEmptiedLate := range []bool{false, true} {
 		runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+			c.Sleep(time.Second) // The snapshot has Membership.PermitsOmission.
 			snapshots, heal := c.cloneDisks(1), c.isolateServer(2)
 			putKeys(t, c.client, logPartition, "key")
 			c.crashAllServers()

@@ -48,8 +48,10 @@ func init() {
 		"backend/replication/corruption.go", "CoveredBootIDs[r.position] != loaded.BootID", "CoveredBootIDs[r.position] < loaded.BootID"))
 	register("TestCorruptValueBesideASnapshotStaysUntilARecovery", newMutant(32, "a catch-up claims the commits of a source whose corrupt value it omits",
 		"backend/replication/lineage.go", "if source == damaged {", "if false {"))
-	register("TestCorruptValueThatMayBeAcknowledgedIsNeverRemoved", newMutant(24, "an empty disk omits a corrupt value",
+	register("TestUnobservedCorruptValueStaysBesideAnOldDisk", newMutant(24, "an old disk omits a corrupt value",
 		"backend/replication/damagedsource.go", "return name != source.name", "return false"))
+	register("TestCorruptValueBesideASnapshotStaysAfterAFinalization", newMutant(32, "a disk from before cluster version 13 omits a corrupt value",
+		"backend/replication/damagedsource.go", "!membership.PermitsOmission", "false"))
 	register("TestSnapshotIsRefusedIfItsCatchUpLosesTheOnlyCopy", newMutant(32, "boots that are catching up supersede an observation",
 		"backend/backendrpc/lineage.go", "hasLaterBoots && !o.IsProvisional", "hasLaterBoots"))
 	register("TestSnapshotIsRefusedIfItsCatchUpLosesTheOnlyCopy", newMutant(32, "a boot continues its catch-up with a smaller lineage",

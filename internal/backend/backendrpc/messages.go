@@ -277,6 +277,9 @@ type Membership struct {
 	ImportedEpoch uint64
 	// RecoverySources marks the disks that a recovery has named, until this one has merged them. None of them may be replaced or excluded before that.
 	RecoverySources [ReplicaCount]bool
+	// PermitsOmission means that this disk has been caught up under cluster version 13. Only then may its catch-up omit a source's corrupt values,
+	// since every earlier catch-up may have superseded the observations of the writes that it lacks (R32).
+	PermitsOmission bool `msg:",omitempty" since:"13"`
 }
 
 // ScrubPosition is what a server stores about its scrub: the first key that the current pass has not verified.

@@ -3242,42 +3242,60 @@ func (z *ListRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Membership) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
-	// string "Boots"
-	o = append(o, 0x87, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
-	for za0001 := range z.Boots {
-		// map header, size 2
-		// string "ID"
-		o = append(o, 0x82, 0xa2, 0x49, 0x44)
-		o = msgp.AppendUint64(o, z.Boots[za0001].ID)
-		// string "Address"
-		o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-		o = msgp.AppendString(o, z.Boots[za0001].Address)
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	if z.PermitsOmission == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
-	// string "IsCovered"
-	o = append(o, 0xa9, 0x49, 0x73, 0x43, 0x6f, 0x76, 0x65, 0x72, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
-	for za0002 := range z.IsCovered {
-		o = msgp.AppendBool(o, z.IsCovered[za0002])
-	}
-	// string "OwnBootID"
-	o = append(o, 0xa9, 0x4f, 0x77, 0x6e, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.OwnBootID)
-	// string "HasCaughtUp"
-	o = append(o, 0xab, 0x48, 0x61, 0x73, 0x43, 0x61, 0x75, 0x67, 0x68, 0x74, 0x55, 0x70)
-	o = msgp.AppendBool(o, z.HasCaughtUp)
-	// string "IsOld"
-	o = append(o, 0xa5, 0x49, 0x73, 0x4f, 0x6c, 0x64)
-	o = msgp.AppendBool(o, z.IsOld)
-	// string "ImportedEpoch"
-	o = append(o, 0xad, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74, 0x65, 0x64, 0x45, 0x70, 0x6f, 0x63, 0x68)
-	o = msgp.AppendUint64(o, z.ImportedEpoch)
-	// string "RecoverySources"
-	o = append(o, 0xaf, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
-	for za0003 := range z.RecoverySources {
-		o = msgp.AppendBool(o, z.RecoverySources[za0003])
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Boots"
+		o = append(o, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+		for za0001 := range z.Boots {
+			// map header, size 2
+			// string "ID"
+			o = append(o, 0x82, 0xa2, 0x49, 0x44)
+			o = msgp.AppendUint64(o, z.Boots[za0001].ID)
+			// string "Address"
+			o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+			o = msgp.AppendString(o, z.Boots[za0001].Address)
+		}
+		// string "IsCovered"
+		o = append(o, 0xa9, 0x49, 0x73, 0x43, 0x6f, 0x76, 0x65, 0x72, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+		for za0002 := range z.IsCovered {
+			o = msgp.AppendBool(o, z.IsCovered[za0002])
+		}
+		// string "OwnBootID"
+		o = append(o, 0xa9, 0x4f, 0x77, 0x6e, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+		o = msgp.AppendUint64(o, z.OwnBootID)
+		// string "HasCaughtUp"
+		o = append(o, 0xab, 0x48, 0x61, 0x73, 0x43, 0x61, 0x75, 0x67, 0x68, 0x74, 0x55, 0x70)
+		o = msgp.AppendBool(o, z.HasCaughtUp)
+		// string "IsOld"
+		o = append(o, 0xa5, 0x49, 0x73, 0x4f, 0x6c, 0x64)
+		o = msgp.AppendBool(o, z.IsOld)
+		// string "ImportedEpoch"
+		o = append(o, 0xad, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74, 0x65, 0x64, 0x45, 0x70, 0x6f, 0x63, 0x68)
+		o = msgp.AppendUint64(o, z.ImportedEpoch)
+		// string "RecoverySources"
+		o = append(o, 0xaf, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+		for za0003 := range z.RecoverySources {
+			o = msgp.AppendBool(o, z.RecoverySources[za0003])
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "PermitsOmission"
+			o = append(o, 0xaf, 0x50, 0x65, 0x72, 0x6d, 0x69, 0x74, 0x73, 0x4f, 0x6d, 0x69, 0x73, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendBool(o, z.PermitsOmission)
+		}
 	}
 	return
 }
@@ -3407,6 +3425,12 @@ func (z *Membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "PermitsOmission":
+			z.PermitsOmission, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PermitsOmission")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3425,7 +3449,7 @@ func (z *Membership) Msgsize() (s int) {
 	for za0001 := range z.Boots {
 		s += 1 + 3 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Boots[za0001].Address)
 	}
-	s += 10 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 6 + msgp.BoolSize + 14 + msgp.Uint64Size + 16 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize))
+	s += 10 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 6 + msgp.BoolSize + 14 + msgp.Uint64Size + 16 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 16 + msgp.BoolSize
 	return
 }
 

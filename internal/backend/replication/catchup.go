@@ -36,7 +36,7 @@ func (r *replicaSet) runMerges() {
 		case !r.isCaughtUp(membership):
 			err, antiEntropyTime = r.catchUp(membership), runtime.Now()
 		default:
-			err = errors.Join(r.coverExclusion(membership), r.mergeMissedImports(membership))
+			err = errors.Join(r.coverExclusion(membership), r.mergeMissedImports(membership), r.updateMembership(r.permitOmission))
 			if runtime.Now()-antiEntropyTime >= s.options.AntiEntropyInterval {
 				r.runAntiEntropy(membership)
 				antiEntropyTime = runtime.Now()
@@ -252,7 +252,10 @@ func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 	if err := r.extendLineage(lineage); err != nil {
 		return err
 	}
-	if err := r.updateMembership((*backendrpc.Membership).MarkCaughtUp); err != nil {
+	if err := r.updateMembership(func(next *backendrpc.Membership) {
+		next.MarkCaughtUp()
+		r.permitOmission(next)
+	}); err != nil {
 		return err
 	}
 	r.caughtUpBootID.Store(bootID)

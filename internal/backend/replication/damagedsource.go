@@ -33,17 +33,22 @@ func (r *replicaSet) recordSourceErrors(membership *backendrpc.Membership, sourc
 }
 
 // selectDamagedSource returns nil, or the one of sources whose corrupt values a catch-up may omit. That disk counts as incomplete, so neither
-// other may be (R24). Before provisionalVersion, the observations that would refuse those two may be superseded already.
+// other may be (R24).
 func (r *replicaSet) selectDamagedSource(membership *backendrpc.Membership, current *view, sources []*peer) *peer {
-	source, endpoint := r.damage.source, r.server.endpoint
+	source := r.damage.source
 	if source == nil || len(sources) < len(r.peers) || membership.Boots[source.position].ID != r.damage.bootID ||
-		endpoint.Runtime.Now()-r.damage.since < damagedSourceDelay || !endpoint.GetClusterVersion().IsActive(provisionalVersion) {
+		r.server.endpoint.Runtime.Now()-r.damage.since < damagedSourceDelay || !membership.PermitsOmission {
 		return nil
 	}
 	if slices.ContainsFunc(r.listIncompleteDisks(membership, current), func(name string) bool { return name != source.name }) {
 		return nil
 	}
 	return source
+}
+
+// permitOmission updates next for a boot that has caught up. That boot repeats it, since provisionalVersion may be activated later.
+func (r *replicaSet) permitOmission(next *backendrpc.Membership) {
+	next.PermitsOmission = r.server.endpoint.GetClusterVersion().IsActive(provisionalVersion)
 }
 
 // omitCommits returns the boots of lineage as known to be of this history, and claims none of their writes.
