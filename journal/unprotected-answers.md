@@ -59,8 +59,8 @@ An owner that gave up its lease while no witness answers anyone would also end t
 
 ## What remains
 
-- **An owner whose map is not the snapshot's.** If it lags behind a change of the list, or has skipped one, its quorum need not intersect that map's check: `PROBE_OWNER_LAGS` and `PROBE_OWNER_SKIPS_A_MAP`. Earlier releases had that gap at every change.
+- **An owner whose map is not the snapshot's** ([bug 1750](bugs/bug-1750-owner-lags-behind-a-change-of-witnesses.md)). If it lags behind a change of the list, or has skipped one, its quorum need not intersect that map's check: `PROBE_OWNER_LAGS` and `PROBE_OWNER_SKIPS_A_MAP`. Earlier releases had that gap at every change.
   The model shows that two servers still have the record, and a start asks all. So a loss needs a join, drain or repair at that moment, two rolled-back disks, and every server of that round down.
   Closing it needs a read of the map after each round, or a change of the list that waits for four of the old six, which could not replace three dead ones.
-- **An owner without any relay** keeps its shards and holds their answers, unless the controller finds it cut off. That takes cuts from the witnesses and the members, and between the witnesses and the backend.
+- **An owner without any relay** ([bug 1751](bugs/bug-1751-owner-without-a-relay-holds-its-answers.md)) keeps its shards and holds their answers, unless the controller finds it cut off. That takes cuts from the witnesses and the members, and between the witnesses and the backend.
 - **Bug 62.** An automatic exclusion is safe only if no unprotected answer went out, and the exception for one host still sends some.

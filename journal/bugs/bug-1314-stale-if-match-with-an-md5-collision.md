@@ -27,6 +27,6 @@ So does a copy, unless it takes a whole source that has the digest of its bytes:
 | All servers | 145.5, 155.4, 145.0 | 138.8, 158.0, 145.2 |
 
 **Limits.** A version from before cluster version 13 has no digest, so a write with its MD5 keeps that: an opaque ETag would fail every client that repeats an old upload and verifies the answer.
-Expiry and eviction record no ETag, since they write nothing for each object.
+Expiry and eviction record no ETag, since they write nothing for each object. Both are [bug 1753](bug-1753-collision-with-a-version-without-a-digest.md).
 
 **Tests.** `TestStaleIfMatchFailsAgainstOtherBytesWithTheSameMD5` and `TestVersionOfAReplaceOrAPatchHasADigest` fail without the fix. `TestWriteOfIdenticalBytesKeepsItsMD5` and `TestWriteOverAVersionWithoutADigestKeepsItsMD5` bound it.

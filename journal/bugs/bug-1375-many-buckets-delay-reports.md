@@ -7,7 +7,7 @@ With 700,000 objects in 9,000 buckets, a quota for 256 objects took up to 363, a
 **Cause.** Each full report visits every pair of shard and bucket, and searched the map several times for each, copying a whole `Bucket` in each step. `getReportPause` then waited ten times as long, up to 5 s.
 A quota's early report waited behind the full one, in the same goroutine of `sizeReporter`.
 
-**Fix.** On three cores, in two runs, twelve such quotas then took 266 to 286 objects, the cache exceeded its size by at most 2.2 s, and counts were at most 0.4 s old. No change was measured by itself.
+**Fix.** On three cores, in two runs, twelve such quotas then took 266 to 286 objects, the cache exceeded its size by at most 2.2 s, and counts were at most 0.4 s old. No change was measured by itself. The remaining excess is [bug 1754](bug-1754-replies-with-all-totals-delay-quotas.md).
 
 - `FindBucket` compares IDs in place, and the count of a bucket without limits makes no further search.
 - A slow full count of sizes has its own goroutine. The partial reports of that time are also applied to it, so it undoes none. A quick one stays inline, and needs no extra report.

@@ -15,6 +15,6 @@ Making every replace opaque for two hours lost, since it stops pipelining in tha
 **Cost,** for two hours after a bucket's name was deleted, or was written to while absent. A put without a request ID makes the queries of [one with an ID](bug-115-many-predecessors.md), which is one more round trip.
 Patches and completions with `If-Match` get opaque ETags. Other buckets pay nothing.
 
-**Limit.** A completion without `If-Match` is not searched, so parts that were crafted to share their MD5s can repeat a predecessor's ETag. An opaque ETag for all of them would fail the clients that verify S3's formula.
+**Limit.** A completion without `If-Match` is not searched, so parts that were crafted to share their MD5s can repeat a predecessor's ETag ([bug 1752](bug-1752-completion-repeats-an-etag-of-a-deleted-bucket.md)). An opaque ETag for all of them would fail the clients that verify S3's formula.
 
 **Tests.** `TestReplaceRepeatsNoRecentETagOfADeletedBucket`, `TestPatchAndCompletionRepeatNoRecentETagOfADeletedBucket` and `TestCreateRepeatsAnETagOfADeletedBucketOnlyWithIdenticalBytes` fail without the fix.

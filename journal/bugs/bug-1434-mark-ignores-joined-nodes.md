@@ -10,7 +10,8 @@ Every node with a table was stopped, and a metadata server with `--join` was run
 Listening for announcements at the backend servers' addresses lost: marks that run on several hosts at once would take each other for running nodes.
 
 `tenure restore` cannot check them, since the backup has replaced the directories that knew. It need not: the new cluster ID locks them out, and the manual says to give it to them.
+`TestJoinedNodeThatRunsAcrossARestoreStaysOutOfTheCluster` shows that for a metadata server that has seen later writes.
 
-**Cost.** One small file, and a write for each change. Only the hosts of the five keepers check, and they miss a node that was cut off for the last 10 s before they stopped.
+**Cost.** One small file, and a write for each change. Only the hosts of the five keepers check, and they miss a node that was cut off for the last 10 s before they stopped ([bug 1755](bug-1755-mark-misses-a-paused-joined-node.md)).
 
 **Test.** `TestMarkIsRefusedWhileAJoinedNodeRuns`.

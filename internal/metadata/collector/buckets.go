@@ -23,6 +23,8 @@ type bucketPlanner struct {
 	// reports has the latest reports of each server, newest first.
 	reports map[string][]receivedReport
 	sizes   sizeTable
+	// nextWholeReplyTimes has, by server name, the time from which a partial report gets the totals of all buckets again.
+	nextWholeReplyTimes map[string]time.Duration
 }
 
 type receivedReport struct {
@@ -48,7 +50,12 @@ func (p *bucketPlanner) handleSizes(report *sizeReport) (*bucketReply, error) {
 	isPlanner := p.isPlanner(current)
 	p.mutex.Lock()
 	if p.sizes.recordReport(report, now); isPlanner {
-		reply.Sizes, reply.IsComplete = p.sizes.listTotals(current, now-p.getReportLifetime())
+		if earliestTime := now - p.getReportLifetime(); report.IsPartial && now < p.nextWholeReplyTimes[report.Server] {
+			reply.Sizes, reply.IsComplete = p.sizes.listQuotaTotals(current, earliestTime, report)
+		} else {
+			reply.Sizes, reply.IsComplete = p.sizes.listTotals(current, earliestTime)
+			p.nextWholeReplyTimes[report.Server] = now + p.options.getBucketInterval()/2 // A slow full count arrives as a partial report.
+		}
 		reply.RepliedAt, reply.Age = now, p.sizes.getAge(now)
 	}
 	p.mutex.Unlock()

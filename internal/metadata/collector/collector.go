@@ -199,7 +199,10 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Col
 	endpoint, runtime := dependencies.Endpoint, dependencies.Endpoint.Runtime
 	shared := &environment{Dependencies: dependencies, ctx: ctx, options: options, copyMemory: sched.NewSemaphore(runtime, copyMemoryBytes)}
 	startVolumePlanner(shared)
-	buckets := &bucketPlanner{environment: shared, reports: map[string][]receivedReport{}, sizes: sizeTable{totals: map[clustermap.BucketID]int64{}}}
+	buckets := &bucketPlanner{
+		environment: shared, reports: map[string][]receivedReport{}, sizes: sizeTable{totals: map[clustermap.BucketID]int64{}},
+		nextWholeReplyTimes: map[string]time.Duration{},
+	}
 	reportBuckets.Handle(endpoint, buckets.handleReport)
 	reportSizes.Handle(endpoint, buckets.handleSizes)
 	deleteLost.Handle(endpoint, shared.handleDeleteLost)

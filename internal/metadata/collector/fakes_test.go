@@ -69,9 +69,11 @@ type fakeOwner struct {
 	afterSnapshot func() error
 	// scanUploads, if set, is the scan of the shard's uploads.
 	scanUploads func(visit metadata.VisitFunc) error
-	// bucketSizes is the last complete reply to a report, and requestReport asks for an early one.
+	// bucketSizes has each bucket's total from its last complete reply, and requestReport asks for an early one.
 	bucketSizes   []usage.BucketSize
 	requestReport func()
+	// afterReply, if set, is called with the totals of each complete reply.
+	afterReply func([]usage.BucketSize)
 	// beforeCount, if set, is called by each count of all buckets.
 	beforeCount func()
 	// isUncounted hides the shard from ReadBucketSizes until the next CountShard, as a handoff does.
@@ -277,7 +279,10 @@ func (*fakeOwner) FinishEvacuation(metadata.Evacuation) {}
 
 func (o *fakeOwner) ExchangeBucketSizes(_ map[clustermap.ShardID]bool, exchange func() ([]usage.BucketSize, bool)) {
 	if sizes, isComplete := exchange(); isComplete {
-		o.bucketSizes = sizes
+		if o.afterReply != nil {
+			o.afterReply(sizes)
+		}
+		o.bucketSizes = usage.ReplaceSizes(o.bucketSizes, sizes)
 	}
 }
 

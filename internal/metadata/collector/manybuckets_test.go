@@ -23,15 +23,20 @@ func measureLongestReportDelay(t *testing.T, isReported func(c *fakeCluster, byt
 		owner := c.owners[0]
 		owner.beforeCount = func() { c.Sleep(fullCountDuration) }
 		c.Sleep(10 * time.Second)
-		for objectCount := int64(1); objectCount <= 200; objectCount++ {
-			owner.putEntry(c.uploadBody(fmt.Sprint(objectCount)))
-			owner.requestReport()
-			startedAt := c.Now()
-			require.True(t, c.WaitUntil(time.Minute, func() bool { return isReported(c, objectCount*objectBytes) }))
-			longest = max(longest, c.Now()-startedAt)
-			c.Sleep(50 * time.Millisecond)
-		}
+		longest = measureReportDelay(c, owner, isReported)
 	})
+	return longest
+}
+
+func measureReportDelay(c *fakeCluster, owner *fakeOwner, isReported func(c *fakeCluster, byteCount int64) bool) (longest time.Duration) {
+	for objectCount := int64(1); objectCount <= 200; objectCount++ {
+		owner.putEntry(c.uploadBody(fmt.Sprint(objectCount)))
+		owner.requestReport()
+		startedAt := c.Now()
+		require.True(c.t, c.WaitUntil(time.Minute, func() bool { return isReported(c, objectCount*objectBytes) }))
+		longest = max(longest, c.Now()-startedAt)
+		c.Sleep(50 * time.Millisecond)
+	}
 	return longest
 }
 

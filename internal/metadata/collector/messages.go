@@ -153,6 +153,7 @@ type groupReference struct {
 
 // bucketReply answers a sizeReport.
 type bucketReply struct {
+	// Sizes may omit buckets without a quota if the report was partial.
 	Sizes []usage.BucketSize
 	// IsComplete is set if Sizes has a recent count of every shard. Otherwise Sizes continues the last such total, or is empty.
 	IsComplete bool

@@ -94,13 +94,29 @@ func (t *sizeTable) addSizes(sizes []usage.BucketSize, sign int64) {
 
 // listTotals returns false unless every shard has been reported at or after earliestTime.
 func (t *sizeTable) listTotals(current *clustermap.Map, earliestTime time.Duration) (totals []usage.BucketSize, isComplete bool) {
+	return t.listSelectedTotals(current, earliestTime, func(*clustermap.Bucket) bool { return true })
+}
+
+// listQuotaTotals is listTotals for the buckets with a quota, and for those in report, whose sender may have a later map.
+func (t *sizeTable) listQuotaTotals(current *clustermap.Map, earliestTime time.Duration, report *sizeReport) (totals []usage.BucketSize, isComplete bool) {
+	isReported := map[clustermap.BucketID]bool{}
+	for _, size := range slices.Concat(report.ShardSizes...) {
+		isReported[size.Bucket] = true
+	}
+	return t.listSelectedTotals(current, earliestTime, func(bucket *clustermap.Bucket) bool { return bucket.Limits.QuotaBytes != 0 || isReported[bucket.ID] })
+}
+
+func (t *sizeTable) listSelectedTotals(
+	current *clustermap.Map, earliestTime time.Duration, isSelected func(*clustermap.Bucket) bool,
+) (totals []usage.BucketSize, isComplete bool) {
 	isMissing := func(shard shardSizes) bool { return !shard.isReported || shard.receivedAt < earliestTime }
 	if len(t.shards) != len(current.Shards) || slices.ContainsFunc(t.shards, isMissing) {
 		return nil, false
 	}
 	for index := range current.Buckets {
-		id := current.Buckets[index].ID
-		totals = append(totals, usage.BucketSize{Bucket: id, ByteCount: t.totals[id]})
+		if bucket := &current.Buckets[index]; isSelected(bucket) {
+			totals = append(totals, usage.BucketSize{Bucket: bucket.ID, ByteCount: t.totals[bucket.ID]})
+		}
 	}
 	return totals, true
 }
