@@ -83,6 +83,19 @@ func TestCountFromBeforeTheCondemnationConfirmsNothing(t *testing.T) {
 	})
 }
 
+// The next report follows after Options.Interval, and until then the volume enlarges its servers' headroom (bug 1690).
+func TestConfirmationThatPrecedesThePlannersMapIsRecorded(t *testing.T) {
+	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+		id := c.fillSealedVolume(0)
+		c.waitForState(id, clustermap.VolumeCondemned)
+		c.owners[1].watcher.SetMap(c.current)
+		c.Sleep(20 * time.Millisecond)
+		c.owners[0].watcher.SetMap(c.current)
+		c.Sleep(100 * time.Millisecond)
+		require.Nil(t, c.current.FindVolume(id))
+	})
+}
+
 func TestRemovalWaitsForEveryShard(t *testing.T) {
 	faults := map[string]func(c *fakeCluster) (undo func()){
 		"failing scans": func(c *fakeCluster) func() {

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
@@ -48,6 +49,11 @@ func startVolumePlanner(shared *environment) {
 }
 
 func (p *volumePlanner) handleUsageReport(report *usageReport) (*usageReply, error) {
+	// A condemnation prompts each owner's report, which may arrive before this server has read that map.
+	if len(report.ClearedVolumes) > 0 && len(report.Shards) > 0 {
+		newest := slices.MaxFunc(report.Shards, func(left, right reportedShard) int { return cmp.Compare(left.MapVersion, right.MapVersion) })
+		p.Watcher.WaitForVersion(newest.MapVersion, p.options.CallTimeout/2)
+	}
 	if current := p.Watcher.GetMap(); current != nil && p.confirmations.recordReport(current, report) {
 		p.wakeRemoval.Notify()
 	}
