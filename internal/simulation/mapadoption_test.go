@@ -104,6 +104,9 @@ func TestOtherOwnersReadOnlyTheAssignmentOfAMove(t *testing.T) {
 		shard := f.listOwnedShards(drained)[0]
 		f.drainNode(drained)
 		f.waitUntilEmpty(drained, time.Second)
+		f.waitForCondition("no map records the open", time.Second, func() bool {
+			return f.maps.latest.Shards[shard].Source.Kind == clustermap.SourceOpened
+		})
 		f.Sleep(10 * time.Millisecond)
 		for _, n := range f.listNodes(roleMetadata) {
 			known := n.metadata.Watcher.GetMap().Shards[shard]
