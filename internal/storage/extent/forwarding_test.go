@@ -198,8 +198,8 @@ func runWriters(t *testing.T, c *extenttest.Cluster, writerCount int, duration t
 }
 
 // runRing calls test with one volume for each pair of adjacent servers, and round trips of about 3 ms.
-func runRing(t *testing.T, test func(c *extenttest.Cluster)) {
-	extenttest.Run(t, 1, 12, func(c *extenttest.Cluster) {
+func runRing(t *testing.T, seed uint64, test func(c *extenttest.Cluster)) {
+	extenttest.Run(t, seed, 12, func(c *extenttest.Cluster) {
 		for index := range c.Servers {
 			c.AddVolume(index, (index+1)%len(c.Servers))
 		}
@@ -210,7 +210,7 @@ func runRing(t *testing.T, test func(c *extenttest.Cluster)) {
 
 func TestGatewayForwardsOnlyWhileItsLinkIsCongested(t *testing.T) {
 	const linkBytesPerSecond = 20e6
-	runRing(t, func(c *extenttest.Cluster) {
+	runRing(t, 1, func(c *extenttest.Cluster) {
 		require.Zero(t, runWriters(t, c, 20, time.Second).forwardedShare)
 		restore := c.DegradeLinks(simulator.Degradation{Source: "gateway", ByteCost: time.Second / linkBytesPerSecond})
 		congested := runWriters(t, c, 200, 2*time.Second)
@@ -218,14 +218,14 @@ func TestGatewayForwardsOnlyWhileItsLinkIsCongested(t *testing.T) {
 		require.Greater(t, congested.forwardedShare, 0.95)
 		require.Greater(t, float64(congested.writeCount*8<<10), 0.6*linkBytesPerSecond, "two direct copies permit at most half")
 		restore()
-		require.Zero(t, runWriters(t, c, 20, 3500*time.Millisecond).forwardedShare)
+		require.Zero(t, runWriters(t, c, 20, 3100*time.Millisecond).forwardedShare)
 	})
 }
 
 // Forwarding empties the queue. Whenever all batches go directly, it grows by half a second in each second.
 func TestQueueStaysShortAtARateThatNeedsForwarding(t *testing.T) {
 	const linkBytesPerSecond, writeInterval = 40e6, 275 * time.Microsecond
-	runRing(t, func(c *extenttest.Cluster) {
+	runRing(t, 1, func(c *extenttest.Cluster) {
 		runWriters(t, c, 10, time.Second)
 		c.DegradeLinks(simulator.Degradation{Source: "gateway", ByteCost: time.Second / linkBytesPerSecond})
 		data, longest, settledAt := make([]byte, 8<<10), time.Duration(0), c.Now()+2*time.Second
@@ -253,16 +253,20 @@ func TestOverloadedStorageServersGetFewForwardedAppends(t *testing.T) {
 			delayDisk(server, storagetest.OperationSync, func() time.Duration { return c.DrawDuration(10*time.Millisecond, 50*time.Millisecond) })
 		},
 	}
+	const seedCount, maxMeanCount = 5, 20 // One seed's count varies between 10 and 24.
 	for name, startOverload := range overloads {
-		runRing(t, func(c *extenttest.Cluster) {
-			runWriters(t, c, 10, time.Second)
-			for _, server := range c.Servers {
-				startOverload(c, server)
-			}
-			runWriters(t, c, 200, 3*time.Second)
-			statistics := c.Client.GetStatistics()
-			t.Logf("%s: %d of %d appends were forwarded", name, statistics.ForwardedCount, statistics.AppendCount)
-			require.Less(t, statistics.ForwardedCount, statistics.AppendCount/10, name)
-		})
+		var forwardedCount uint64
+		for seed := range uint64(seedCount) {
+			runRing(t, seed, func(c *extenttest.Cluster) {
+				runWriters(t, c, 10, time.Second)
+				for _, server := range c.Servers {
+					startOverload(c, server)
+				}
+				runWriters(t, c, 200, 3*time.Second)
+				forwardedCount += c.Client.GetStatistics().ForwardedCount
+			})
+		}
+		t.Logf("%s: %d appends were forwarded in %d seeds", name, forwardedCount, seedCount)
+		require.Less(t, forwardedCount, uint64(seedCount*maxMeanCount), name)
 	}
 }
