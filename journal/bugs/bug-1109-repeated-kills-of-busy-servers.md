@@ -35,5 +35,28 @@ Before the fix, three of ten seeds failed, with 10.5 to 11.3 s. After it none di
 
 **What remains.** Measured from its start, a write still waits up to 12 s through such a series. The limit for each handoff is less strict than that, so the test still reports the whole wait, and the bug stays open. The servers are also offered more than they can serve, so clients that repeat each refusal after 200 ms needed up to 36 s before the fix, while each shard served others.
 
-**The limit for each handoff does not hold either.** Of seeds 0 to 29, it failed in eight at c647f681 and in six at e8582a3d, with 10.1 to 12.2 s. That was not traced. So any change of protocol code can make the default seed fail.
+**The limit for each handoff does not hold either.** Of seeds 0 to 29, it failed in eight at c647f681 and in six at e8582a3d, with 10.1 to 12.2 s. So any change of protocol code can make the default seed fail.
 The whole wait exceeded 10 s in only 9 of the other 24 seeds, so the test cannot require that failure. It does require that no write is held for 13 s.
+
+**A later trace,** at d1e79b17, where 9 of seeds 0 to 39 failed, found two causes.
+
+1. **Resends saturate the server that must end the handoff.** A restarted server answers probes, and refuses each request for its former incarnation. Each request is sent twice at once, and then each shard is tested every 4 ms by each gateway.
+   In seed 8 that took all of its CPU for 10 s, with a queue of 440 ms, and its shards had no owner for that time. The same traffic delays the opening of a shard.
+2. **The backlog exceeds what its owner can serve in 10 s.** In one trace it had over 2,000 writes, at about 200 writes/s. A gate refuses such a backlog only beside a new request, and the test's load ends 2 s after the last kill.
+
+Prototypes, none of them kept. The second column has the test's load, and the third one that lasts 8 s longer, which removes the second cause.
+
+| Prototype | Failed, of 40 seeds | Of 48; longest wait for one handoff |
+|---|---|---|
+| None | 9 | 3; 12 s |
+| A: a shard's next test waits for the duration of the last | 7 | |
+| A, and B: the first resend takes its turn too | 11 | 0; 9.9 s |
+| B, and D: the pause grows with the outage, up to 256 ms | 7 | |
+| C: first attempts wait too while their shard fails | | 1; 10.2 s |
+| B, C and D | 4 | 0; 7.6 s |
+| E: a gate resumes the earliest deadline first | 7 | |
+| A, B, C and E | 4 | |
+
+B, C and D together are the next thing to try. They are unsafe as long as `StatusRetry` stands both for a shard that is not served and for one failing key, which would then hold the shard's other requests. So they need a new status.
+E lowers the mean of the longest whole wait from 10.7 to 8.7 s, but in a long backlog it sends each write just before its deadline, and most then time out.
+Refusing a backlog before 10 s would pass the test, and would turn writes that now succeed into errors.

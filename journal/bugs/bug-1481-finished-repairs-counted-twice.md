@@ -8,4 +8,4 @@
 
 **Fix.** Finished copies no longer count. Those in progress still count whole, which the limit on concurrent copies bounds; subtracting their progress would need the time of each target's status. It costs nothing.
 
-**Test.** `TestCacheMakesRoomForARepair` failed before it. It still fails with seed 53, the only one of the first 120, in another way: 10 s after the loss, the eviction's own garbage fills the disks, as in bug 1108.
+**Test.** `TestCacheMakesRoomForARepair` failed before it. It then still failed with seed 53, the only one of the first 120, in another way: 10 s after the loss, the eviction's own garbage filled the disks. [Bug 1690](bug-1690-confirmation-precedes-the-map.md) has a cause of that.
