@@ -8,6 +8,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/sched"
+	"tenure/internal/simulation/simulator"
 	"tenure/internal/storage/extent/extenttest"
 	"tenure/internal/storage/storagetest"
 )
@@ -66,6 +67,21 @@ func TestBusyClientLeavesAFailedVolumeAtOnce(t *testing.T) {
 		})
 		require.Positive(t, delayedCount)
 		require.Less(t, delayedCount, 20)
+	})
+}
+
+// The copies of a batch cross the gateway's link in sequence, so the last replica of a large one lags although its server is healthy.
+func TestBatchIsNotHedgedForTheTransmissionTimeOfItsCopies(t *testing.T) {
+	const linkBytesPerSecond = 12.5e6
+	extenttest.Run(t, 18, 6, func(c *extenttest.Cluster) {
+		addRing(c)
+		c.DegradeLinks(simulator.Degradation{Source: "gateway", ByteCost: time.Second / linkBytesPerSecond})
+		for index := range 200 {
+			if c.Write(10); index%10 == 9 {
+				c.Write(120 << 10)
+			}
+		}
+		require.Zero(t, c.Client.GetStatistics().AppendRetryCount)
 	})
 }
 

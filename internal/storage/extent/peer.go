@@ -32,7 +32,7 @@ const (
 	minLag      = 10 * time.Millisecond
 	maxLagCount = 3
 	// A batch that one replica has synced is hedged after lagHedgeFactor times the mean latency, but no sooner than minLag.
-	// That reply rules out the gateway as the cause. See journal/stalled-machines.md.
+	// That reply rules out a stall of the gateway, and getSerialTransferBound its link. See journal/stalled-machines.md.
 	lagHedgeFactor = 2
 )
 

@@ -180,12 +180,21 @@ func (a *appender) getRetryPolicy(u *upload) retryPolicy {
 	// A chunk gets no hedge, since a repeated one starts a new piece, which enlarges the index entry.
 	if u.isBatch() {
 		policy.hedgeDelay = latency.getOverdueDelay(minAppendHedgeDelay)
-		policy.lagHedgeDelay = a.getLagHedgeDelay()
+		policy.lagHedgeDelay = max(a.getLagHedgeDelay(), u.getSerialTransferBound())
 	}
 	if u.isLarge {
 		policy.lossTimeout = halfTimeout
 	}
 	return policy
+}
+
+// getSerialTransferBound returns the age up to which the gateway's link can explain a pending call of u, or 0 if no replica has answered.
+// The copies cross that link in sequence, each within the fastest replica's latency. One more such latency is the margin for a link that permits bursts.
+func (u *upload) getSerialTransferBound() time.Duration {
+	if latest := u.latestAppend; latest != nil && latest.getMinLatency() != sched.Forever {
+		return time.Duration(len(latest.calls)+1) * latest.getMinLatency()
+	}
+	return 0
 }
 
 // getLagHedgeDelay returns sched.Forever while batches queue on all servers. A replica then often lags, and a hedge would only lengthen the queues.
