@@ -75,6 +75,8 @@ So the rule now ends at a mean of 25 ms. These are three alternating runs of 4 s
 | With it at any mean | 2,541; 2,870; 1,941 | 33; 44; 80 |
 | **With it below 25 ms** | 2,795; 2,938; 3,198 | 7; 6; 3 |
 
+It also repeated large batches on a slow link of the gateway: see [bug 1701](bugs/bug-1701-hedges-on-a-slow-gateway-link.md).
+
 The monitor of uploads slept for 40 ms, so no earlier hedge would have been punctual. It now wakes at the new delay, at most 100 times a second, while batches are sent.
 
 On real processes, 12 storage servers got such pauses by `SIGSTOP`, at 2,000 operations/s on four cores and tmpfs. In three alternating runs of 5 s the p99 fell from 29.8, 26.8 and 35.6 ms to 19.7, 20.4 and 17.3.
@@ -111,7 +113,7 @@ Replacing witnesses sooner gains nothing, since most late copies meet a short st
 ## Segments of clients
 
 A response that takes over 40 ms lets Linux's timer send the request's ACK. The kernel then also acknowledged the next request at once. The gateway now clears `TCP_QUICKACK` after a slow response, so a fast one pays no system call.
-A client that leaves Nagle's algorithm on, and writes head and body separately, now waits for the delayed ACK after a slow response, as it did after every fast one.
+A client that leaves Nagle's algorithm on, and writes head and body separately, then waited for the delayed ACK after a slow response, as it did after every fast one. [Bug 1700](bugs/bug-1700-small-puts-wait-for-a-delayed-ack.md) ended both waits.
 
 These are counts for each create of 8 KiB, from the client's sockets, in a closed loop with an MTU of 60,000. A request and a response take one segment each, and the client sends 0.07 to 0.08 pure ACKs.
 

@@ -62,6 +62,40 @@ func TestResponseCarriesTheACKOfARequestThatFollowsASlowOne(t *testing.T) {
 	require.Fail(t, "each request that followed a slow one got an ACK of its own")
 }
 
+// With Nagle's algorithm, each small write waits for the ACK of the previous one, which the kernel delays by at least 40 ms.
+func TestRequestInSeveralWritesDoesNotWaitForADelayedACK(t *testing.T) {
+	for _, usesTLS := range []bool{false, true} {
+		f := startFixture(t)
+		if usesTLS {
+			f = startFixture(t, enableTLS)
+		}
+		connection := f.dialServer()
+		require.NoError(t, connection.(*net.TCPConn).SetNoDelay(false))
+		if usesTLS {
+			connection = tls.Client(connection, &tls.Config{InsecureSkipVerify: true})
+		}
+		request := f.encodeSigned("PUT", "/bucket/key", "body")
+		measurePut := func(splitOffset int) time.Duration {
+			startedAt := time.Now()
+			for _, part := range []string{request[:splitOffset], request[splitOffset:]} {
+				_, err := io.WriteString(connection, part)
+				require.NoError(t, err)
+			}
+			f.readReply(http.ReadResponse(bufio.NewReader(connection), nil)).requireStatus(t, 200, "")
+			return time.Since(startedAt)
+		}
+		for _, splitOffset := range []int{10, len(request) - len("body"), len(request) - 1} {
+			minLatency := time.Hour
+			for range 20 { // The minimum excludes the delays of a busy machine.
+				measurePut(len(request)) // After a fast response, the kernel delays its next ACK.
+				minLatency = min(minLatency, measurePut(splitOffset))
+			}
+			require.Less(t, minLatency, 35*time.Millisecond, "usesTLS=%v splitOffset=%d", usesTLS, splitOffset)
+		}
+		require.NoError(t, connection.Close())
+	}
+}
+
 func TestSmallResponseOverTLSIsOneSegment(t *testing.T) {
 	f := startFixture(t, enableTLS)
 	socket := f.dialServer()

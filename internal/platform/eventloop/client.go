@@ -36,6 +36,8 @@ type clientState struct {
 	listedCount    int
 	class          ClientClass
 	hasHadInput    bool
+	// acknowledgement stays acknowledgementNone for a connection without a handler.
+	acknowledgement acknowledgementState
 	// isSuspended is set from SuspendClient to ResumeClient.
 	isSuspended bool
 	// idleTimer is nil or an entry for Loop.timers that never runs. Its wakeTime is 0 unless SetIdleDeadline applies.

@@ -155,7 +155,11 @@ func (c *Connection) waitUntilReady(transfer *direction) error {
 		if deadline != sched.Forever && deadline <= c.pool.Now() {
 			return os.ErrDeadlineExceeded
 		}
-		c.suspendTransfer(current, transfer, deadline)
+		if transfer == &c.reading && c.acknowledgement == acknowledgementDelayed {
+			c.waitOrAcknowledge(current, deadline)
+		} else {
+			c.suspendTransfer(current, transfer, deadline)
+		}
 	}
 	if c.isClosed.Load() {
 		return net.ErrClosed
@@ -173,6 +177,7 @@ func (c *Connection) transferBytes(operation string, trap uintptr, transfer *dir
 			switch errno {
 			case 0:
 				transfer.turnBytes += max(int(count), minTransferCost)
+				c.recordTransfer(transfer)
 				return int(count), nil
 			case unix.EAGAIN:
 				if transfer.isReady = false; transfer.isPolling {
