@@ -2,6 +2,7 @@ package restore
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,4 +33,21 @@ func TestOverwriteKeepsVersionsThatFollowItsStart(t *testing.T) {
 	require.Equal(t, expected, s.readObjects("registry", "later"))
 	s.requireFailure("is in the future", append(arguments, advice[1], advice[2]+"0000")...)
 	require.Contains(t, s.runCommand(arguments...), `overwrite  "later"`)
+}
+
+// Bug 1770. The two bodies have one MD5, and so one ETag in buckets that share no ETag history.
+func TestRestoreDistinguishesBodiesWithOneMD5(t *testing.T) {
+	t.Parallel()
+	const archivedBody = "TEXTCOLLBYfGiJUETHQ4hAcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak"
+	s := startSite(t, "registry", "mirror")
+	archived := s.putObject("registry", "key", []byte(archivedBody))
+	colliding := s.putObject("mirror", "key", []byte(strings.Replace(archivedBody, "hAcK", "hEcK", 1)))
+	require.Equal(t, *archived.ETag, *colliding.ETag)
+	s.runCommand("backup", "start", "--to", t.TempDir())
+	arguments := []string{"backup", "restore", "--at", s.createPoint().Time, "registry", "--to-bucket", "mirror"}
+
+	require.Contains(t, s.runCommand(arguments...), `differs    "key"`)
+	require.Contains(t, s.runCommand(append(arguments, "--overwrite", "--yes")...), `overwrite  "key"`)
+	require.Contains(t, s.runCommand(arguments...), "identical 1")
+	require.Equal(t, s.readObjects("registry", "key")["key"].BodyHash, s.readObjects("mirror", "key")["key"].BodyHash)
 }

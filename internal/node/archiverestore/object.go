@@ -63,19 +63,20 @@ func (o *archivedObject) mayBeIdentical() bool {
 	return o.current != nil && o.current.Size == o.version.Size && slices.Equal(o.current.Attributes.Headers, o.version.Attributes.Headers)
 }
 
-func (o *archivedObject) hasSameETag() bool {
-	return o.mayBeIdentical() && o.current.ETag == o.version.ETag
+// hasSameDigests reports whether current has the archived ETag, and no ContentDigest shows that only the MD5s collide (R28).
+func (o *archivedObject) hasSameDigests() bool {
+	return o.mayBeIdentical() && o.current.ETag == o.version.ETag && !o.current.ContentDigest.DiffersFrom(o.version.ContentDigest)
 }
 
 // needsBody may be wrong at the cost of a read.
 func (o *archivedObject) needsBody() bool {
 	options := &o.restore.options
-	return !o.hasSameETag() && (o.mayBeIdentical() || !options.IsDryRun && (o.current == nil || options.MayOverwrite != nil))
+	return !o.hasSameDigests() && (o.mayBeIdentical() || !options.IsDryRun && (o.current == nil || options.MayOverwrite != nil))
 }
 
 // restoreKey follows lookUpCurrent.
 func (o *archivedObject) restoreKey(ctx context.Context) (Outcome, error) {
-	if o.hasSameETag() {
+	if o.hasSameDigests() {
 		return OutcomeIdentical, nil
 	} else if o.entry.IsLost {
 		return OutcomeFailed, errLostBeforeBackup
@@ -108,7 +109,7 @@ func isConflict(err error) bool {
 
 // classifyConflict follows a write by someone else since the lookup. That write stays.
 func (o *archivedObject) classifyConflict(ctx context.Context) (Outcome, error) {
-	if err := o.lookUpCurrent(ctx); err != nil || o.hasSameETag() {
+	if err := o.lookUpCurrent(ctx); err != nil || o.hasSameDigests() {
 		return OutcomeIdentical, err
 	}
 	if isIdentical, err := o.compareBytes(ctx); isIdentical || err != nil {
@@ -119,7 +120,7 @@ func (o *archivedObject) classifyConflict(ctx context.Context) (Outcome, error) 
 
 // compareBytes reports whether current has the archived headers and bytes. Equal bytes have other ETags after a replace (R28), or with other parts.
 func (o *archivedObject) compareBytes(ctx context.Context) (isIdentical bool, err error) {
-	if !o.mayBeIdentical() || o.current.ETag.Suffix == 0 && o.version.ETag.Suffix == 0 { // Both are an MD5, and they differ.
+	if !o.mayBeIdentical() || o.current.ETag.Suffix == 0 && o.version.ETag.Suffix == 0 { // Both are an MD5, and they or the content digests differ.
 		return false, nil
 	}
 	err = retryWhile(ctx, isTemporary, func() error {
