@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
 	"tenure/internal/simulation/simulator"
@@ -174,6 +175,25 @@ func TestOwnerReportsWhyItsAnswersWait(t *testing.T) {
 		resume()
 		require.NoError(t, f.callGateway(f.writer, maxOutage, deleteKey))
 		require.Empty(t, f.owner.metadata.Server.GetStatistics().RecentFailure)
+	})
+}
+
+// In the second iteration the first waiver releases no answer (bug 1742), and its repetition does.
+func TestWaiverReleasesNoAnswerOnceItsWitnessesHaveReturned(t *testing.T) {
+	t.Parallel()
+	runRollbackFixture(t, 1, 3, func(f *rollbackFixture) {
+		absent, operator := f.listNodes(roleStorage)[:2], f.StartProcess("operator").GetEndpoint()
+		for range 2 {
+			resume := f.injectIntoEach(absent, f.pauseNode)
+			require.Error(t, f.callGateway(f.writer, maxOutage, deleteKey))
+			for _, n := range f.listNodes(roleBackend) {
+				_, err := backendrpc.WaiveWitnesses.Call(operator, n.getPeer(), time.Second, &backendrpc.WaiveRequest{Names: []string{absent[0].name, absent[1].name}})
+				require.NoError(t, err)
+			}
+			require.NoError(t, f.callGateway(f.writer, maxOutage, deleteKey))
+			resume()
+			f.Sleep(5 * time.Second)
+		}
 	})
 }
 

@@ -20,6 +20,8 @@ func init() {
 			setTest(simulationPackage, "TestWritesAndTakeoversStayProtectedBesideThreeSilentWitnesses"),
 		newMutant(35, "two lost hosts of four stop the rounds", "cluster/rollback/fallback.go", "len(isLost) <= maxDomainCount", "len(isLost) < maxDomainCount").
 			setTest(simulationPackage, "TestWritesStayProtectedBesideTwoLostHostsOfFour"),
+		newMutant(35, "a waiver outlasts the return of its witness", "cluster/witness/waivers.go", "recordTime > waivedAt", "recordTime > now").
+			setTest(simulationPackage, "TestWaiverReleasesNoAnswerOnceItsWitnessesHaveReturned"),
 		newMutant(35, "a round omits the lists of earlier maps", round, "else if len(listed.fallback) > 0 {", "else if false {").
 			setTest(witnessPackage, "TestRoundAfterAChangeOfTheListNeedsAQuorumOfTheEarlierList"),
 		newMutant(35, "a round falls back before the cluster version is raised", quorum, "if current.ClusterVersion >= fallbackVersion {", "if true {").

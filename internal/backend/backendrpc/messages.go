@@ -1,6 +1,10 @@
 package backendrpc
 
-import "tenure/internal/platform/rpc"
+import (
+	"time"
+
+	"tenure/internal/platform/rpc"
+)
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Stamp Entry Record Route PutRequest DeleteRequest WriteReply GetRequest GetReply ListRequest ListReply Slot Progress BootProgress
@@ -91,6 +95,8 @@ type LineageReply struct {
 	Lineage Lineage
 	// WaivedWitnesses holds the Names of every WaiveRequest that the replier's process has received.
 	WaivedWitnesses []string
+	// WaiverAge is the time since the last of those requests.
+	WaiverAge time.Duration `msg:",omitempty" since:"13"`
 }
 
 // WaiveRequest declares that the disk of the receiving process is current, so that its boots need no answer from the witnesses with Names (R32).

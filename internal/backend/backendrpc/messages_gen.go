@@ -2792,22 +2792,40 @@ func (z *Lineage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LineageReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "BootID"
-	o = append(o, 0x83, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.BootID)
-	// string "Lineage"
-	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
-	o, err = z.Lineage.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Lineage")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.WaiverAge == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "WaivedWitnesses"
-	o = append(o, 0xaf, 0x57, 0x61, 0x69, 0x76, 0x65, 0x64, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.WaivedWitnesses)))
-	for za0001 := range z.WaivedWitnesses {
-		o = msgp.AppendString(o, z.WaivedWitnesses[za0001])
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "BootID"
+		o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+		o = msgp.AppendUint64(o, z.BootID)
+		// string "Lineage"
+		o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+		o, err = z.Lineage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+		// string "WaivedWitnesses"
+		o = append(o, 0xaf, 0x57, 0x61, 0x69, 0x76, 0x65, 0x64, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.WaivedWitnesses)))
+		for za0001 := range z.WaivedWitnesses {
+			o = msgp.AppendString(o, z.WaivedWitnesses[za0001])
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "WaiverAge"
+			o = append(o, 0xa9, 0x57, 0x61, 0x69, 0x76, 0x65, 0x72, 0x41, 0x67, 0x65)
+			o = msgp.AppendDuration(o, z.WaiverAge)
+		}
 	}
 	return
 }
@@ -2865,6 +2883,12 @@ func (z *LineageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "WaiverAge":
+			z.WaiverAge, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WaiverAge")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2883,6 +2907,7 @@ func (z *LineageReply) Msgsize() (s int) {
 	for za0001 := range z.WaivedWitnesses {
 		s += msgp.StringPrefixSize + len(z.WaivedWitnesses[za0001])
 	}
+	s += 10 + msgp.DurationSize
 	return
 }
 

@@ -196,7 +196,8 @@ func (s *Server) handleGetLineage(request *backendrpc.LineageRequest) (*backendr
 	if err := set.recordMergingBoot(request); err != nil {
 		return nil, err
 	}
-	reply := &backendrpc.LineageReply{BootID: route.BootID, Lineage: *set.lineage.Load(), WaivedWitnesses: s.waiver.listNames()}
+	reply := &backendrpc.LineageReply{BootID: route.BootID, Lineage: *set.lineage.Load()}
+	s.describeWaiver(reply)
 	reply.Lineage.AddBoot(set.position, backendrpc.BootProgress{BootID: route.BootID, CommitCounts: s.getCommitCounts()})
 	if !request.IsForMerge {
 		pending := set.pendingLineage.Load()

@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/platform/rpc"
@@ -14,6 +15,8 @@ type waiver struct {
 	mutex sync.Mutex
 	// names is sorted, and is replaced instead of modified.
 	names []string
+	// receivedAt is the time of the last WaiveRequest.
+	receivedAt time.Duration
 }
 
 func (w *waiver) listNames() []string {
@@ -22,10 +25,20 @@ func (w *waiver) listNames() []string {
 	return w.names
 }
 
+// describeWaiver sets the fields of reply that describe the waiver.
+func (s *Server) describeWaiver(reply *backendrpc.LineageReply) {
+	s.waiver.mutex.Lock()
+	defer s.waiver.mutex.Unlock()
+	if reply.WaivedWitnesses = s.waiver.names; len(s.waiver.names) > 0 && s.endpoint.GetClusterVersion().IsActive(13) {
+		reply.WaiverAge = s.endpoint.Runtime.Now() - s.waiver.receivedAt
+	}
+}
+
 func (s *Server) handleWaiveWitnesses(request *backendrpc.WaiveRequest) (*rpc.Empty, error) {
 	s.logger.Warn("an operator has waived witnesses until this process ends", "witnesses", request.Names)
 	s.waiver.mutex.Lock()
 	defer s.waiver.mutex.Unlock()
 	s.waiver.names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.waiver.names, request.Names))))
+	s.waiver.receivedAt = s.endpoint.Runtime.Now()
 	return &rpc.Empty{}, nil
 }

@@ -160,6 +160,9 @@ func (r *round) addReply(peer rpc.Peer, reply *ExchangeReply) {
 	if reply.BootID == r.current.FindStorageServer(peer.Name).BootID {
 		r.publisher.Client.AdoptObservations(reply.Observations)
 	}
+	if reply.IsRecorded && !r.request.IsForCommit {
+		r.publisher.waivers.recordTimes.Store(peer.Name, r.endpoint.Runtime.Now())
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.answeredCount++; reply.IsRecorded {

@@ -1,15 +1,22 @@
 package witness
 
 import (
+	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
+	backendclient "tenure/internal/backend/client"
 	"tenure/internal/cluster/rollback"
 )
 
 // waiverCache holds the witnesses that an operator has waived. A cluster that has started without them must also answer without them.
+// It omits one that has recorded a round since, because the waiver lasts as long as the backend's processes.
 type waiverCache struct {
 	names     atomic.Pointer[[]string]
 	isReading atomic.Bool
+	// recordTimes holds, by name, the time at which each witness has last recorded a request without IsForCommit, such as the periodic one.
+	recordTimes sync.Map
 }
 
 func (w *waiverCache) getNames() []string {
@@ -17,6 +24,21 @@ func (w *waiverCache) getNames() []string {
 		return *names
 	}
 	return nil
+}
+
+// setNames takes the names that all of replicas, which were read just before now, have waived.
+func (w *waiverCache) setNames(replicas []backendclient.ReplicaState, now time.Duration) {
+	local, waivedAt := &rollback.Local{}, now
+	local.SetReplicas(replicas...)
+	for index := range replicas {
+		waivedAt = min(waivedAt, now-replicas[index].WaiverAge)
+	}
+	names := slices.DeleteFunc(local.WaivedWitnesses, func(name string) bool {
+		value, _ := w.recordTimes.Load(name)
+		recordTime, hasRecorded := value.(time.Duration)
+		return hasRecorded && recordTime > waivedAt
+	})
+	w.names.Store(&names)
 }
 
 // refreshWaivers follows each periodic round, and never blocks. It reads the backend only if that round would hold answers.
@@ -27,9 +49,7 @@ func (p *Publisher) refreshWaivers(isHolding bool) {
 		p.Endpoint.Runtime.Go(func() {
 			defer p.waivers.isReading.Store(false)
 			if replicas, err := p.Client.ReadReplicaStates(); err == nil {
-				local := &rollback.Local{}
-				local.SetReplicas(replicas...)
-				p.waivers.names.Store(&local.WaivedWitnesses)
+				p.waivers.setNames(replicas, p.Endpoint.Runtime.Now())
 			}
 		})
 	}
