@@ -60,7 +60,7 @@ The connections grow because a former partner stays connected for the idle timeo
 
 ## On separate machines
 
-Not measured yet.
+Where the gateways are the limit, a burst [gains 1.2 times](speed-on-separate-machines.md#forwarded-appends), so it stays. Packets with clients then limit a gateway.
 
 ## Left
 

@@ -37,7 +37,7 @@ The utilization is modeled, as 40% divided by the share of time that remains, an
 The controller already polls each shard's request rate. Peers with the same rate show what that load causes, and the rule compares with their median anyway. An owner with a quarter more requests,
 or without an answer to the poll, keeps the old allowance, so a hot key still moves nothing. The 10% is above the under 4% at which an earlier rule emptied owners without a fault.
 
-**Cost.** More evacuations, and so more maps: about 6% of the simulated owners are empty at any time. It has not run on separate machines.
+**Cost.** More evacuations, and so more maps: about 6% of the simulated owners are empty at any time. [Among 840 servers](refreshes-on-840-servers.md), it emptied 79 owners in three minutes, and the p99 was a third lower than that of `c647f681`.
 
 | Not chosen | Why |
 |---|---|

@@ -60,6 +60,6 @@ The same 79 processes also ran on eight cores, with a CPU quota for each storage
 - Beyond the budget, a call to a paused server waits for its timeout of 3 s.
 - The monitor makes two system calls for each connection of a peer that has owed a reply for 50 ms, at each tick.
 
-**Left.** A late peer with only connections for large transfers still gets a second one, from each process at most twice a second in all. The kernel closes a connection whose receive window stays closed for 2 s, and the next call opens another. The fix has not run among 840 servers.
+**Left.** A late peer with only connections for large transfers still gets a second one, from each process at most twice a second in all. The kernel closes a connection whose receive window stays closed for 2 s, and the next call opens another. [Among 840 servers](../refreshes-on-840-servers.md) the storm is gone.
 
 **Tests.** `TestSlowStorageServersAttractNoNewConnections`, `TestStorageServersThatPayForConnectionsRecoverFromAStall`, `TestWaitForTheDialLimiterIsNoSilence`, `TestServerThatDoesNotReadGetsNoSecondConnectionAndNoRelay`, `TestFailoversStayWithinTheirBudgetWhileAllServersAreLate`, `TestRepeatOfALateAppendPrefersConnectedServers` and the first four in `rpc/lateness_test.go` failed before it.
