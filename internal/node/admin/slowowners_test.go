@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tenure/internal/platform/knownissue"
 )
 
 // markSlow moves the shards of the first count members to the last one.
@@ -39,4 +42,15 @@ func TestSlowOwnerThatHoldsShardsOrHasStoppedIsNotSettled(t *testing.T) {
 	f.markSlow(1)
 	f.stopNodes("metadata-1")
 	require.False(t, f.buildStatus().IsSettled())
+}
+
+func TestPlannedMoveAmongManyOwnersLeavesAClusterSettled(t *testing.T) {
+	f := newFixture(t, shape{3, 100, 3, 3, 3})
+	require.True(t, f.buildStatus().IsSettled())
+	f.controller.Shards[0].Releasing = true
+	var violation error
+	if status := f.buildStatus(); !status.IsSettled() {
+		violation = fmt.Errorf("status --wait does not return while a healthy owner releases one shard: %s", status.FormatProblems())
+	}
+	knownissue.Check(t, 1780, violation)
 }
