@@ -49,7 +49,7 @@ That breaks P5 in a running cluster, while a blocked start needs a restart as we
 2. A round needs a quorum of each list that its process has used since its last successful one. `MUTANT_ONLY_CURRENT_LISTS` and `MUTANT_ONLY_PROTECTED_LISTS` each lose a write.
    A silent witness that was drained, lost or repaired ends that requirement, since nothing else could replace a dead list.
 3. Each round is bounded: an early one, as in `PrepareMap`, by two timeouts of 250 ms. A batch or a seal then gets one of 2 s, so that witnesses which are all slow delay writes and do not stop them.
-4. A waiver also releases answers. Otherwise a cluster that starts under one could seal no log.
+4. A waiver also releases answers, [until its witness returns](bugs/bug-1742-waiver-outlasts-the-return-of-witnesses.md). Otherwise a cluster that starts under one could seal no log.
 5. Two of the six are a quorum if [two hosts or one zone have the other four](bugs/bug-1740-two-of-four-storage-hosts-stop-writes.md).
 
 **The lease is unchanged.** The first design had an owner stop its lease once its answers were held while others protected theirs. But any member that could tell it so can also relay its rounds,
