@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,10 +26,16 @@ type heartbeatTable struct {
 
 	mutex      sync.Mutex
 	heartbeats map[string]receivedHeartbeat
-	// names holds the keys of heartbeats in ascending order.
-	names []string
+	// keys has one element for each of heartbeats, in the order of compareGatewayKeys.
+	keys []gatewayKey
 	// pings has those that no summary has included yet.
 	pings []controllerrpc.GatewayPings
+}
+
+type gatewayKey struct{ zone, name string }
+
+func compareGatewayKeys(left, right gatewayKey) int {
+	return cmp.Or(cmp.Compare(left.zone, right.zone), cmp.Compare(left.name, right.name))
 }
 
 type receivedHeartbeat struct {
@@ -63,16 +70,19 @@ func (h *heartbeatTable) handleHeartbeat(current *clustermap.Map, heartbeat *con
 	return &controllerrpc.Reply{MapVersion: current.Version, PingTargets: selectPingTargets(current.Members, index, count)}, nil
 }
 
-// storeHeartbeat returns the sender's index in the order of names, and the number of gateways.
+// storeHeartbeat returns the sender's index in the order of zones and names, and the number of gateways.
 func (h *heartbeatTable) storeHeartbeat(heartbeat *controllerrpc.GatewayHeartbeat) (index, count int, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	index, found := slices.BinarySearch(h.names, heartbeat.Node.Name)
+	key := gatewayKey{zone: heartbeat.Node.Zone, name: heartbeat.Node.Name}
+	index, found := slices.BinarySearchFunc(h.keys, key, compareGatewayKeys)
 	if !found {
-		if len(h.names) >= controllerrpc.MaxServerCount {
-			return 0, 0, fmt.Errorf("%w: the cluster already has %d gateways", controllerrpc.ErrInvalidRequest, len(h.names))
+		h.keys = slices.DeleteFunc(h.keys, func(other gatewayKey) bool { return other.name == key.name }) // Its zone may have changed.
+		if len(h.keys) >= controllerrpc.MaxServerCount {
+			return 0, 0, fmt.Errorf("%w: the cluster already has %d gateways", controllerrpc.ErrInvalidRequest, len(h.keys))
 		}
-		h.names = slices.Insert(h.names, index, heartbeat.Node.Name)
+		index, _ = slices.BinarySearchFunc(h.keys, key, compareGatewayKeys)
+		h.keys = slices.Insert(h.keys, index, key)
 	}
 	if previous := h.heartbeats[heartbeat.Node.Name].heartbeat; previous == nil || !slices.Equal(previous.Unreachable, heartbeat.Unreachable) {
 		h.changed.Notify()
@@ -81,7 +91,7 @@ func (h *heartbeatTable) storeHeartbeat(heartbeat *controllerrpc.GatewayHeartbea
 		h.pings = append(h.pings, controllerrpc.GatewayPings{Gateway: heartbeat.Node.Name, Counts: heartbeat.Pings})
 	}
 	h.heartbeats[heartbeat.Node.Name] = receivedHeartbeat{heartbeat: heartbeat, receivedAt: h.endpoint.Runtime.Now()}
-	return index, len(h.names), nil
+	return index, len(h.keys), nil
 }
 
 // takeSummary returns the gateways' latest reports, and their pings since its previous call.
@@ -110,9 +120,9 @@ func (h *heartbeatTable) listGateways() []controllerrpc.GatewayStatus {
 	maps.DeleteFunc(h.heartbeats, func(_ string, received receivedHeartbeat) bool {
 		return now-received.receivedAt > lifetime
 	})
-	h.names = slices.DeleteFunc(h.names, func(name string) bool { return h.heartbeats[name].heartbeat == nil })
-	gateways := make([]controllerrpc.GatewayStatus, 0, len(h.names))
-	for _, name := range h.names {
+	h.keys = slices.DeleteFunc(h.keys, func(key gatewayKey) bool { return h.heartbeats[key.name].heartbeat == nil })
+	gateways := make([]controllerrpc.GatewayStatus, 0, len(h.keys))
+	for _, name := range slices.Sorted(maps.Keys(h.heartbeats)) {
 		received := h.heartbeats[name]
 		gateways = append(gateways, controllerrpc.GatewayStatus{Heartbeat: *received.heartbeat, HeartbeatAge: max(0, now-received.receivedAt)})
 	}

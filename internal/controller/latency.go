@@ -19,19 +19,26 @@ const (
 	minTargetsPerGateway = 4
 	// latencyWindowSeconds is the period over which pings are counted.
 	latencyWindowSeconds = 8
-	// minLatePingsPerObserver keeps a single delayed ping from confirming another gateway's slow link.
-	minLatePingsPerObserver = 2
+	// minLateSecondsPerObserver keeps one stall, whose answers span at most two seconds, from confirming another gateway's lossy link.
+	minLateSecondsPerObserver = 3
 )
 
 // selectPingTargets returns the members that the gateway at gatewayIndex of gatewayCount pings.
+// A member's observers have evenly spaced indexes, so they span the zones if the gateways are sorted by zone (bug 1762).
 func selectPingTargets(members []clustermap.Member, gatewayIndex, gatewayCount int) (targets []clustermap.IncarnationID) {
 	pairCount := observersPerMember * len(members)
 	targetCount := min(len(members), max(minTargetsPerGateway, (pairCount+gatewayCount-1)/gatewayCount))
-	if len(members) < 2 || gatewayIndex*targetCount >= pairCount {
+	if len(members) < 2 {
+		return nil
+	}
+	pingerCount := min(gatewayCount, (pairCount+targetCount-1)/targetCount)
+	countPingersBefore := func(index int) int { return (index*pingerCount + gatewayCount - 1) / gatewayCount }
+	pingerIndex := countPingersBefore(gatewayIndex)
+	if countPingersBefore(gatewayIndex+1) == pingerIndex {
 		return nil
 	}
 	for offset := range targetCount {
-		targets = append(targets, members[(gatewayIndex*targetCount+offset)%len(members)].Incarnation)
+		targets = append(targets, members[(pingerIndex*targetCount+offset)%len(members)].Incarnation)
 	}
 	return targets
 }
@@ -74,12 +81,17 @@ func (l *latencyTable) recordPings(gateway string, pings []controllerrpc.PingCou
 	}
 }
 
+// pingWindow counts pings over the window, and in each of its seconds.
+type pingWindow struct {
+	total   pingBucket
+	seconds [latencyWindowSeconds]pingBucket
+}
+
 // latencySummary describes one member's pings in the window.
 type latencySummary struct {
-	total pingBucket
+	pingWindow
 	// observers has one element for each gateway, in no defined order.
-	observers []pingBucket
-	seconds   [latencyWindowSeconds]pingBucket
+	observers []pingWindow
 }
 
 func (b *pingBucket) addCounts(other pingBucket) {
@@ -91,8 +103,8 @@ func (b pingBucket) getLateRatio() float64 {
 }
 
 // countSeconds returns the number of seconds with pings whose late ratio is at least minRatio.
-func (s latencySummary) countSeconds(minRatio float64) (count int) {
-	for _, second := range s.seconds {
+func (w pingWindow) countSeconds(minRatio float64) (count int) {
+	for _, second := range w.seconds {
 		count += countIf(second.answeredCount > 0 && second.getLateRatio() >= minRatio)
 	}
 	return count
@@ -104,23 +116,24 @@ func (s latencySummary) countLateSeconds() int { return s.countSeconds(math.Smal
 func (s latencySummary) getTypicalLateRatio() float64 {
 	ratios := make([]float64, len(s.observers))
 	for index, observer := range s.observers {
-		ratios[index] = observer.getLateRatio()
+		ratios[index] = observer.total.getLateRatio()
 	}
 	slices.Sort(ratios)
 	return (ratios[(len(ratios)-1)/2] + ratios[len(ratios)/2]) / 2
 }
 
 // isLateForMajority reports whether most gateways share the late pings, which one slow link does not cause.
-func (s latencySummary) isLateForMajority() bool {
-	return quorum.CountVotes(s.observers, func(observer pingBucket) bool {
-		return observer.lateCount >= minLatePingsPerObserver && 4*observer.getLateRatio() >= s.total.getLateRatio()
+// Each must have seen minRatio in several seconds, since one lossy gateway alone raises the total ratio of every second (bug 1760).
+func (s latencySummary) isLateForMajority(minRatio float64) bool {
+	return quorum.CountVotes(s.observers, func(observer pingWindow) bool {
+		return observer.countSeconds(minRatio) >= minLateSecondsPerObserver && 4*observer.total.getLateRatio() >= s.total.getLateRatio()
 	}).IsMajority()
 }
 
 // isLateForOneLink reports whether one of several gateways has late pings for most of the time, and no other has any.
 func (s latencySummary) isLateForOneLink() bool {
 	return len(s.observers) > 1 && quorum.Tally{Count: s.countLateSeconds(), Total: latencyWindowSeconds}.IsMajority() &&
-		slices.ContainsFunc(s.observers, func(observer pingBucket) bool { return observer.lateCount == s.total.lateCount })
+		slices.ContainsFunc(s.observers, func(observer pingWindow) bool { return observer.total.lateCount == s.total.lateCount })
 }
 
 // summarizeWindow also removes the links that have no ping in the window.
@@ -129,19 +142,20 @@ func (l *latencyTable) summarizeWindow(now time.Duration) map[clustermap.Incarna
 	defer l.mutex.Unlock()
 	summaries := map[clustermap.IncarnationID]latencySummary{}
 	maps.DeleteFunc(l.links, func(link pingLink, buckets *[latencyWindowSeconds]pingBucket) bool {
-		summary, observer := summaries[link.member], pingBucket{}
+		summary, observer := summaries[link.member], pingWindow{}
 		for index, bucket := range *buckets {
 			if int64(now/time.Second)-bucket.second < latencyWindowSeconds {
-				observer.addCounts(bucket)
+				observer.total.addCounts(bucket)
+				observer.seconds[index] = bucket
 				summary.seconds[index].addCounts(bucket)
 			}
 		}
-		if observer.answeredCount > 0 {
-			summary.total.addCounts(observer)
+		if observer.total.answeredCount > 0 {
+			summary.total.addCounts(observer.total)
 			summary.observers = append(summary.observers, observer)
 			summaries[link.member] = summary
 		}
-		return observer.answeredCount == 0
+		return observer.total.answeredCount == 0
 	})
 	return summaries
 }

@@ -4,39 +4,94 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
-// Each zone has one gateway. With 30% of the packets lost each way, half of the pings that enter or leave zone 0 are late.
-func TestMembersOfALossyZoneAreSlow(t *testing.T) {
-	const zoneCount, memberCount, pingCount = 3, 9, 100
+const (
+	testZoneCount  = 3
+	pingsPerSecond = 20
+)
+
+func newZonedNode(role string, index int) clustermap.Node {
+	return clustermap.Node{Name: fmt.Sprintf("%s-%03d", role, index), Zone: fmt.Sprint(index % testZoneCount)}
+}
+
+// newZonedDraft has members whose incarnation is their index plus 1.
+func newZonedDraft(memberCount int) *clustermap.Draft {
 	draft := clustermap.NewDraft(&clustermap.Map{})
+	for index := range memberCount {
+		draft.AddMember(newZonedNode("metadata", index), clustermap.IncarnationID(index+1))
+	}
+	return draft
+}
+
+// listSlowIndexes returns the members of draft that are slow after a window in which each gateway has pinged the targets that it was assigned.
+// getLateCount returns how many of pingsPerSecond were late.
+func listSlowIndexes(t *testing.T, draft *clustermap.Draft, gatewayCount int, getLateCount func(gateway, member, second int) uint32) (slowIndexes []int) {
+	t.Helper()
+	var table latencyTable
+	heartbeats := newHeartbeatTable(rpc.Endpoint{Runtime: sched.NewSystem()}, nil)
+	for second := -1; second < latencyWindowSeconds; second++ { // The first heartbeats only register the gateways.
+		for gateway := range gatewayCount {
+			node := newZonedNode("gateway", gateway)
+			index, count, err := heartbeats.storeHeartbeat(&controllerrpc.GatewayHeartbeat{Node: node})
+			require.NoError(t, err)
+			if second < 0 {
+				continue
+			}
+			for _, target := range selectPingTargets(draft.Members, index, count) {
+				counts := controllerrpc.PingCounts{Member: target, AnsweredCount: pingsPerSecond, LateCount: getLateCount(gateway, int(target)-1, second)}
+				table.recordPings(node.Name, []controllerrpc.PingCounts{counts}, time.Duration(second)*time.Second)
+			}
+		}
+	}
 	policy := slowMemberPolicy{
-		summaries: map[clustermap.IncarnationID]latencySummary{}, logger: slog.New(slog.DiscardHandler),
+		summaries: table.summarizeWindow((latencyWindowSeconds - 1) * time.Second), hasFullWindow: true, logger: slog.New(slog.DiscardHandler),
 		getUtilization: func(clustermap.IncarnationID) float64 { return 0.01 },
 	}
-	isInLossyZone := func(member clustermap.IncarnationID) bool { return member%zoneCount == 0 }
-	for incarnation := clustermap.IncarnationID(1); incarnation <= memberCount; incarnation++ {
-		draft.AddMember(clustermap.Node{Name: fmt.Sprint("metadata-", incarnation), Zone: fmt.Sprint(uint64(incarnation % zoneCount))}, incarnation)
-		var summary latencySummary
-		for gatewayZone := range zoneCount {
-			pings := pingBucket{answeredCount: pingCount}
-			if isInLossyZone(incarnation) != (gatewayZone == 0) {
-				pings.lateCount = pingCount / 2
-			}
-			summary.observers = append(summary.observers, pings)
-			summary.total = pingBucket{answeredCount: summary.total.answeredCount + pingCount, lateCount: summary.total.lateCount + pings.lateCount}
-		}
-		for second := range summary.seconds {
-			summary.seconds[second] = summary.total
-		}
-		policy.summaries[incarnation], policy.candidates = summary, append(policy.candidates, incarnation)
+	for _, member := range draft.Members {
+		policy.candidates = append(policy.candidates, member.Incarnation)
 	}
 	policy.updateMembers(draft)
-	for _, member := range draft.Members {
-		require.Equal(t, isInLossyZone(member.Incarnation), member.Slow, member.Name)
+	for index, member := range draft.Members {
+		if member.Slow {
+			slowIndexes = append(slowIndexes, index)
+		}
 	}
+	return slowIndexes
+}
+
+// With 30% of the packets lost each way, half of the pings that enter or leave zone 0 are late (bugs 1371 and 1762).
+func TestMembersOfALossyZoneAreSlow(t *testing.T) {
+	for _, testCase := range []struct{ gatewayCount, memberCount int }{{3, 9}, {6, 6}, {9, 6}, {15, 12}, {40, 24}, {300, 24}} {
+		var expected []int
+		for index := 0; index < testCase.memberCount; index += testZoneCount {
+			expected = append(expected, index)
+		}
+		require.Equal(t, expected, listSlowIndexes(t, newZonedDraft(testCase.memberCount), testCase.gatewayCount, func(gateway, member, _ int) uint32 {
+			return uint32(pingsPerSecond / 2 * countIf((gateway%testZoneCount == 0) != (member%testZoneCount == 0)))
+		}), "%+v", testCase)
+	}
+}
+
+// The answers after one stall of member 0 arrive within two seconds (bug 1760).
+func TestOneStallBesideALossyGatewayIsNotSlowness(t *testing.T) {
+	require.Empty(t, listSlowIndexes(t, newZonedDraft(5), 3, func(gateway, member, second int) uint32 {
+		return uint32(5*countIf(gateway == 0) + 4*countIf(member == 0 && second/2 == 1))
+	}))
+}
+
+// Two of five gateways find every member late (bug 1761).
+func TestMemberRecoversBesideLossyGateways(t *testing.T) {
+	draft := newZonedDraft(5)
+	draft.SetSlow(1, true, 1)
+	draft.ClusterTime = draft.ClusterTime.Add(firstSlowPeriod)
+	require.Empty(t, listSlowIndexes(t, draft, 5, func(gateway, _, _ int) uint32 { return uint32(5 * countIf(gateway < 2)) }))
 }

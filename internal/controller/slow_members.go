@@ -22,7 +22,7 @@ const (
 	typicalRateFactor   = 1.25
 	maxTypicalLateRatio = 0.1
 	// A member has recovered if it has late pings in at most recoveredSecondCount
-	// seconds of the window, or their ratio is at most recoveredPeerFactor times the median.
+	// seconds of the window, or their ratio at its median gateway is at most recoveredPeerFactor times the median.
 	recoveredSecondCount = 1
 	recoveredPeerFactor  = 2
 
@@ -106,8 +106,8 @@ func (p slowMemberPolicy) getExplainedLateRatio(member clustermap.IncarnationID)
 
 // isSlow reports whether member has more late pings than its own load explains.
 func (p slowMemberPolicy) isSlow(member clustermap.IncarnationID, medianRatio float64) bool {
-	summary := p.summaries[member]
-	return summary.countSeconds(p.getExplainedLateRatio(member)+getTimelyLimit(medianRatio)) >= slowSecondCount && summary.isLateForMajority()
+	summary, minRatio := p.summaries[member], p.getExplainedLateRatio(member)+getTimelyLimit(medianRatio)
+	return summary.countSeconds(minRatio) >= slowSecondCount && summary.isLateForMajority(minRatio)
 }
 
 func getTimelyLimit(medianRatio float64) float64 {
@@ -123,7 +123,7 @@ func (p slowMemberPolicy) hasRecovered(now clustermap.ClusterTime, member cluste
 		return false
 	}
 	summary := p.summaries[member.Incarnation]
-	return summary.countLateSeconds() <= recoveredSecondCount || summary.total.getLateRatio() <= recoveredPeerFactor*medianRatio ||
+	return summary.countLateSeconds() <= recoveredSecondCount || summary.getTypicalLateRatio() <= recoveredPeerFactor*medianRatio ||
 		summary.isLateForOneLink()
 }
 

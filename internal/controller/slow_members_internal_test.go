@@ -35,11 +35,11 @@ func countSlowMembers(loads []memberLoad, requestRates ...float64) []int {
 			if loadIndex < len(requestRates) {
 				policy.requestRates[incarnation] = requestRates[loadIndex]
 			}
-			summary := latencySummary{total: pingBucket{answeredCount: 100, lateCount: load.latePercent}}
+			summary := latencySummary{pingWindow: pingWindow{total: pingBucket{answeredCount: 100, lateCount: load.latePercent}}}
 			for second := range summary.seconds {
 				summary.seconds[second] = summary.total
 			}
-			summary.observers = []pingBucket{summary.total}
+			summary.observers = []pingWindow{summary.pingWindow}
 			policy.summaries[incarnation], policy.candidates, loadIndexes[incarnation] = summary, append(policy.candidates, incarnation), loadIndex
 		}
 	}
