@@ -232,8 +232,16 @@ func (p *planner) findReasonToResign() string {
 // hasOtherRecentlySlowMember reports whether another member was slow shortly before the slow controller self, or since.
 // The controller's own work may then be what makes a member late, and a handover would not help.
 // If another zone can lead, the members of its own do not count, since that zone's links may be the cause (bug 1371).
+// If most of those are slow, no member counts (bug 1763).
 func (p *planner) hasOtherRecentlySlowMember(self *clustermap.Member) bool {
 	hasOtherZone := slices.ContainsFunc(p.draft.Members, func(other clustermap.Member) bool { return other.Zone != self.Zone && other.IsEligible() })
+	zonePeers := p.listMembers(func(other clustermap.Member) bool {
+		return other.Zone == self.Zone && other.Incarnation != self.Incarnation
+	})
+	slowPeers := quorum.CountVotes(zonePeers, func(peer clustermap.IncarnationID) bool { return p.draft.FindMember(peer).Slow })
+	if hasOtherZone && slowPeers.IsMajority() {
+		return false
+	}
 	return slices.ContainsFunc(p.draft.Members, func(other clustermap.Member) bool {
 		isIgnored := other.Incarnation == self.Incarnation || hasOtherZone && other.Zone == self.Zone
 		return !isIgnored && other.SlowCount > 0 && (other.Slow || other.SlowChangedAt.Add(recentSlownessPeriod) > self.SlowChangedAt)
