@@ -46,6 +46,7 @@ The order was `c647f681`, the floor, `31b6fa3d`, three times, with 25 s of rest 
 
 Each build met 25 ms once, but the newer one's misses are ten times as large, and it takes 6% more CPU time. Their causes were not isolated.
 Each build had one filled store, so the merges that it had left may differ. An object also has [17 more bytes](bugs/bug-1314-stale-if-match-with-an-md5-collision.md), and the newer build always followed the floor.
+A repetition with a timeline and without the floor exceeded its setup timeout, and has no result.
 
 ## Each interface
 
