@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -68,17 +70,32 @@ func listSlowIndexes(t *testing.T, draft *clustermap.Draft, gatewayCount int, ge
 	return slowIndexes
 }
 
-// With 30% of the packets lost each way, half of the pings that enter or leave zone 0 are late (bugs 1371 and 1762).
+// checkLossyZone returns an error unless exactly the members of zone 0 are slow.
+// With 30% of the packets lost each way, half of the pings that enter or leave that zone are late.
+func checkLossyZone(t *testing.T, gatewayCount, memberCount int) error {
+	t.Helper()
+	var expected []int
+	for index := 0; index < memberCount; index += testZoneCount {
+		expected = append(expected, index)
+	}
+	actual := listSlowIndexes(t, newZonedDraft(memberCount), gatewayCount, func(gateway, member, _ int) uint32 {
+		return uint32(pingsPerSecond / 2 * countIf((gateway%testZoneCount == 0) != (member%testZoneCount == 0)))
+	})
+	if !slices.Equal(expected, actual) {
+		return fmt.Errorf("gateway_count=%d member_count=%d: the slow members are %v, expected %v", gatewayCount, memberCount, actual, expected)
+	}
+	return nil
+}
+
+// No member has most of its observers in one zone (bugs 1371 and 1762).
 func TestMembersOfALossyZoneAreSlow(t *testing.T) {
 	for _, testCase := range []struct{ gatewayCount, memberCount int }{{3, 9}, {6, 6}, {9, 6}, {15, 12}, {40, 24}, {300, 24}} {
-		var expected []int
-		for index := 0; index < testCase.memberCount; index += testZoneCount {
-			expected = append(expected, index)
-		}
-		require.Equal(t, expected, listSlowIndexes(t, newZonedDraft(testCase.memberCount), testCase.gatewayCount, func(gateway, member, _ int) uint32 {
-			return uint32(pingsPerSecond / 2 * countIf((gateway%testZoneCount == 0) != (member%testZoneCount == 0)))
-		}), "%+v", testCase)
+		require.NoError(t, checkLossyZone(t, testCase.gatewayCount, testCase.memberCount))
 	}
+}
+
+func TestMembersOfALossyZoneWithThreeOfSevenGatewaysAreSlow(t *testing.T) {
+	knownissue.Check(t, 1800, checkLossyZone(t, 7, 6))
 }
 
 // The answers after one stall of member 0 arrive within two seconds (bug 1760).

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -178,23 +180,49 @@ func TestOwnerReportsWhyItsAnswersWait(t *testing.T) {
 	})
 }
 
+func (f *rollbackFixture) waiveWitnesses(operator *simulator.Process, names ...string) {
+	for _, n := range f.listNodes(roleBackend) {
+		_, err := backendrpc.WaiveWitnesses.Call(operator.GetEndpoint(), n.getPeer(), time.Second, &backendrpc.WaiveRequest{Names: names})
+		require.NoError(f.t, err)
+	}
+}
+
+// waiveAndResumeTwoWitnesses requires that a delete waits for the first two storage servers, which it pauses, until they are waived.
+func (f *rollbackFixture) waiveAndResumeTwoWitnesses(operator *simulator.Process) {
+	absent := f.listNodes(roleStorage)[:2]
+	resume := f.injectIntoEach(absent, f.pauseNode)
+	require.Error(f.t, f.callGateway(f.writer, maxOutage, deleteKey))
+	f.waiveWitnesses(operator, absent[0].name, absent[1].name)
+	require.NoError(f.t, f.callGateway(f.writer, maxOutage, deleteKey))
+	resume()
+	f.Sleep(5 * time.Second)
+}
+
 // In the second iteration the first waiver releases no answer (bug 1742), and its repetition does.
 func TestWaiverReleasesNoAnswerOnceItsWitnessesHaveReturned(t *testing.T) {
 	t.Parallel()
 	runRollbackFixture(t, 1, 3, func(f *rollbackFixture) {
-		absent, operator := f.listNodes(roleStorage)[:2], f.StartProcess("operator").GetEndpoint()
+		operator := f.StartProcess("operator")
 		for range 2 {
-			resume := f.injectIntoEach(absent, f.pauseNode)
-			require.Error(t, f.callGateway(f.writer, maxOutage, deleteKey))
-			for _, n := range f.listNodes(roleBackend) {
-				_, err := backendrpc.WaiveWitnesses.Call(operator, n.getPeer(), time.Second, &backendrpc.WaiveRequest{Names: []string{absent[0].name, absent[1].name}})
-				require.NoError(t, err)
-			}
-			require.NoError(t, f.callGateway(f.writer, maxOutage, deleteKey))
-			resume()
-			f.Sleep(5 * time.Second)
+			f.waiveAndResumeTwoWitnesses(operator)
 		}
 	})
+}
+
+func TestWaiverOfAnotherWitnessRenewsNoEndedWaiver(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runRollbackFixture(t, 1, 3, func(f *rollbackFixture) {
+		witnesses, operator := f.listNodes(roleStorage), f.StartProcess("operator")
+		f.waiveAndResumeTwoWitnesses(operator)
+		f.injectIntoEach(witnesses, f.pauseNode)
+		require.Error(t, f.callGateway(f.writer, maxOutage, deleteKey))
+		f.waiveWitnesses(operator, witnesses[2].name)
+		if f.callGateway(f.writer, maxOutage, deleteKey) == nil {
+			violation = errors.New("a delete was acknowledged without two witnesses whose waivers had ended")
+		}
+	})
+	knownissue.Check(t, 1791, violation)
 }
 
 // TestSeedsWithSilentWitnesses runs a fiftieth as many seeds as TestSeeds (R35).

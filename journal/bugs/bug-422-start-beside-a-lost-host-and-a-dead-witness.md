@@ -18,3 +18,4 @@
 **Listed again.** A waiver needs an operator, so it is no fix. The subtest "without a waiver" of `TestStartBesideALostHostAndOneDeadStorageServer` is expected to fail.
 
 **Widened by the fix of [bug 1310](bug-1310-unprotected-answers.md).** A start now also waits beside three of six witnesses, or two hosts of four or five storage servers. [The proof](../unprotected-answers.md#what-is-impossible) shows that writes would have to wait otherwise.
+`TestStartWithoutTwoOfFiveStorageServers` is expected to fail for the latter. [Bug 1790](bug-1790-start-beside-one-lost-zone.md) is the case in which one lost zone suffices.
