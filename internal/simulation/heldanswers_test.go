@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -211,18 +209,14 @@ func TestWaiverReleasesNoAnswerOnceItsWitnessesHaveReturned(t *testing.T) {
 
 func TestWaiverOfAnotherWitnessRenewsNoEndedWaiver(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runRollbackFixture(t, 1, 3, func(f *rollbackFixture) {
 		witnesses, operator := f.listNodes(roleStorage), f.StartProcess("operator")
 		f.waiveAndResumeTwoWitnesses(operator)
 		f.injectIntoEach(witnesses, f.pauseNode)
 		require.Error(t, f.callGateway(f.writer, maxOutage, deleteKey))
 		f.waiveWitnesses(operator, witnesses[2].name)
-		if f.callGateway(f.writer, maxOutage, deleteKey) == nil {
-			violation = errors.New("a delete was acknowledged without two witnesses whose waivers had ended")
-		}
+		require.Error(t, f.callGateway(f.writer, maxOutage, deleteKey), "bug 1791")
 	})
-	knownissue.Check(t, 1791, violation)
 }
 
 // TestSeedsWithSilentWitnesses runs a fiftieth as many seeds as TestSeeds (R35).

@@ -95,8 +95,8 @@ type LineageReply struct {
 	Lineage Lineage
 	// WaivedWitnesses holds the Names of every WaiveRequest that the replier's process has received.
 	WaivedWitnesses []string
-	// WaiverAge is the time since the last of those requests.
-	WaiverAge time.Duration `msg:",omitempty" since:"13"`
+	// WaiverAges holds, for each index of WaivedWitnesses, the time since the last request with that name.
+	WaiverAges []time.Duration `msg:",omitempty" since:"13"`
 }
 
 // WaiveRequest declares that the disk of the receiving process is current, so that its boots need no answer from the witnesses with Names (R32).

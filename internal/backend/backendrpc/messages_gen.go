@@ -3,6 +3,8 @@
 package backendrpc
 
 import (
+	"time"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -2796,7 +2798,7 @@ func (z *LineageReply) MarshalMsg(b []byte) (o []byte, err error) {
 	zb0001Len := uint32(4)
 	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
-	if z.WaiverAge == 0 {
+	if z.WaiverAges == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
@@ -2822,9 +2824,12 @@ func (z *LineageReply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.WaivedWitnesses[za0001])
 		}
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
-			// string "WaiverAge"
-			o = append(o, 0xa9, 0x57, 0x61, 0x69, 0x76, 0x65, 0x72, 0x41, 0x67, 0x65)
-			o = msgp.AppendDuration(o, z.WaiverAge)
+			// string "WaiverAges"
+			o = append(o, 0xaa, 0x57, 0x61, 0x69, 0x76, 0x65, 0x72, 0x41, 0x67, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.WaiverAges)))
+			for za0002 := range z.WaiverAges {
+				o = msgp.AppendDuration(o, z.WaiverAges[za0002])
+			}
 		}
 	}
 	return
@@ -2883,11 +2888,28 @@ func (z *LineageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "WaiverAge":
-			z.WaiverAge, bts, err = msgp.ReadDurationBytes(bts)
+		case "WaiverAges":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "WaiverAge")
+				err = msgp.WrapError(err, "WaiverAges")
 				return
+			}
+			if zb0003 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.WaiverAges) >= int(zb0003) {
+				z.WaiverAges = (z.WaiverAges)[:zb0003]
+			} else {
+				z.WaiverAges = make([]time.Duration, zb0003)
+			}
+			for za0002 := range z.WaiverAges {
+				z.WaiverAges[za0002], bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "WaiverAges", za0002)
+					return
+				}
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -2907,7 +2929,7 @@ func (z *LineageReply) Msgsize() (s int) {
 	for za0001 := range z.WaivedWitnesses {
 		s += msgp.StringPrefixSize + len(z.WaivedWitnesses[za0001])
 	}
-	s += 10 + msgp.DurationSize
+	s += 11 + msgp.ArrayHeaderSize + (len(z.WaiverAges) * (msgp.DurationSize))
 	return
 }
 

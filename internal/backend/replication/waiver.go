@@ -15,8 +15,8 @@ type waiver struct {
 	mutex sync.Mutex
 	// names is sorted, and is replaced instead of modified.
 	names []string
-	// receivedAt is the time of the last WaiveRequest.
-	receivedAt time.Duration
+	// receivedAt holds, for each of names, the time of the last WaiveRequest with it.
+	receivedAt map[string]time.Duration
 }
 
 func (w *waiver) listNames() []string {
@@ -29,8 +29,10 @@ func (w *waiver) listNames() []string {
 func (s *Server) describeWaiver(reply *backendrpc.LineageReply) {
 	s.waiver.mutex.Lock()
 	defer s.waiver.mutex.Unlock()
-	if reply.WaivedWitnesses = s.waiver.names; len(s.waiver.names) > 0 && s.endpoint.GetClusterVersion().IsActive(13) {
-		reply.WaiverAge = s.endpoint.Runtime.Now() - s.waiver.receivedAt
+	if reply.WaivedWitnesses = s.waiver.names; s.endpoint.GetClusterVersion().IsActive(13) {
+		for _, name := range s.waiver.names {
+			reply.WaiverAges = append(reply.WaiverAges, s.endpoint.Runtime.Now()-s.waiver.receivedAt[name])
+		}
 	}
 }
 
@@ -39,6 +41,11 @@ func (s *Server) handleWaiveWitnesses(request *backendrpc.WaiveRequest) (*rpc.Em
 	s.waiver.mutex.Lock()
 	defer s.waiver.mutex.Unlock()
 	s.waiver.names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.waiver.names, request.Names))))
-	s.waiver.receivedAt = s.endpoint.Runtime.Now()
+	if s.waiver.receivedAt == nil {
+		s.waiver.receivedAt = map[string]time.Duration{}
+	}
+	for _, name := range request.Names {
+		s.waiver.receivedAt[name] = s.endpoint.Runtime.Now()
+	}
 	return &rpc.Empty{}, nil
 }

@@ -28,12 +28,16 @@ func (w *waiverCache) getNames() []string {
 
 // setNames takes the names that all of replicas, which were read just before now, have waived.
 func (w *waiverCache) setNames(replicas []backendclient.ReplicaState, now time.Duration) {
-	local, waivedAt := &rollback.Local{}, now
+	local := &rollback.Local{}
 	local.SetReplicas(replicas...)
-	for index := range replicas {
-		waivedAt = min(waivedAt, now-replicas[index].WaiverAge)
-	}
 	names := slices.DeleteFunc(local.WaivedWitnesses, func(name string) bool {
+		waivedAt := now
+		for index := range replicas {
+			// A replica reports no ages before cluster version 13.
+			if ages, nameIndex := replicas[index].WaiverAges, slices.Index(replicas[index].WaivedWitnesses, name); nameIndex < len(ages) {
+				waivedAt = min(waivedAt, now-ages[nameIndex])
+			}
+		}
 		value, _ := w.recordTimes.Load(name)
 		recordTime, hasRecorded := value.(time.Duration)
 		return hasRecorded && recordTime > waivedAt
