@@ -1,5 +1,62 @@
 # Where the time goes
 
+## The latest run
+
+One run at `aa45e621`, with the servers of the second run below, 36 load machines, TLS between nodes and default settings. It cost 241 core-hours.
+The **fill** is 920 s of an open loop of 202,000 writes/s of 8 KiB, 67,000 reads/s and one patched manifest. The **full cache** is the next 160 s, at 192 million objects, with a kill and a pause of an owner.
+The **burst** is 8 million creates from 60,000 connections, into that cache. A cell with three figures has the 50%, the 90% and the last machine.
+
+**These machines lost a quarter as much time to their hosts as those of the second run, so the columns do not measure the code.** [A quarter of the shape](speed-on-separate-machines.md) ran beside `c647f681`, and has each change's gain.
+
+| | This run | The second run | The limit, or the cause |
+|---|---|---|---|
+| **How long, beside the limit** | | | |
+| Fill | 920 s; 244 s | 980 s; 263 s | It ran at the offered rate. The limits use the second run's `iperf` rate of 21.4 GB/s for all gateways, which was not measured again |
+| Burst | **17.6 s; 6.6 s** | 19.1 s; 9.2 s | 454,000 creates/s. Forwarding lowers the limit, from 25.8 to 17.7 KB through a gateway |
+| A typical request of the fill | **28 ms; 11.5 ms** | 39 ms; 16 ms | Five bare round trips (2.2, 2.1, 2.4, 1.8 and 1.8 ms), and two syncs of 0.6 |
+| Its p99; five times a bare round trip's | **95; 105 ms** | 274; 250 ms | The round trip is between two gateways |
+| The full cache: median; p99 | **61; 317 ms** | 46; 218 ms | Without the 10 s around the pause, each 5 s had a p99 of 139 to 385 ms, and mostly about 175 |
+| **When machines finished** | | | |
+| Burst, by load machine | 16.2 / 16.8 / 17.6 s | 19.1 / 20.5 / 21.5 s | |
+| Fill, creates/s by gateway | 5,380 / 4,669 / 3,310 | 5,279 / 4,505 / 2,907 | All end together in an open loop, and clients give a slow gateway less |
+| The longest request at an owner's kill; around its pause | 1.2 s; 2.4 s | 1.6 to 4.3 s | The seal came 0.3 s after either |
+| **A put: typical; slowest 1%, in ms** | **Fill; full cache; burst** | **Fill** | |
+| Admission | 0, 0; 0, 2; 0, 257 | 0, 12 | The flow control, toward a slow owner |
+| Two copies of the body | 10, 22; 12, 16; 34, 50 | 13, 61 | In the fill the call takes 4.4 ms, of which the disk 0.6. The rest is the wait for a batch and for the slower copy |
+| The owner | 18, 99; **50, 216**; 53, 502 | 25, 187 | In the fill 8 ms in the owner (log put 2.8, fence get 1.8, waits for both), 2.4 on the wire, and about 6 in the gateway's hold of frames |
+| **Shares of the cores, %,** without the busiest tenth | **Gateway, owner with backend, storage: fill; full cache** | **Fill** | |
+| Computing | 16, 13, 6; 16, 25, 9 | 14, 13, 5 | Tenure in user mode |
+| Sending | 47, 40, 31; 44, 42, 45 | 43, 40, 34 | The tunnel, the kernel's workers, and Tenure in the kernel |
+| On disk | 0, 0.6, 2; 0, 0.6, 1.8 | 0, 0.7, 1.9 | Idle with a disk request pending |
+| Waiting for the host | 2, 2, 1; 2, 2, 2 | 8, 7, 6 | Steal time |
+| Waiting for requests or replies | 37, 46, 59; 37, 33, 42 | 35, 41, 51 | Idle. In the burst still 30, 32, 43, behind gateways' tunnel threads that were 71% busy |
+| **Why the last were last in the fill: its mean, and the median machine's** | | | |
+| Gateway, a put | 50 and 28 ms | 78 and 41 ms | A slower machine: 35% steal time, against 3% |
+| Metadata server, a call | 26 and 9 ms | 25 and 13 ms | Probably a slower machine, though without steal time: it needed 1.6 times the CPU time for a write, and was emptied repeatedly |
+| Storage server, an append | 7.4 and 0.8 ms | 3.7 and 1.1 ms | A slower machine: 51%. Gateways gave it a ninth of the bytes |
+| Backend server, a log put | 1.9 and 0.8 ms | 2.6 and 1.2 ms | The machine of that metadata server |
+
+No request failed, and no answer was wrong or unprotected. `tenure verify` found P1 to P5 kept in 127,570 attempts, with a longest outage of 1.4 s. A listing of another bucket returned all of its 1,047,038 acknowledged keys.
+16,300 requests got `503 SlowDown` in the 10 s around the pause, most of them just before it, while that owner was being emptied as slow. The burst had 1,481. Neither was traced.
+
+| Target | Result |
+|---|---|
+| A burst where gateways are the limit: 1.4 times `c647f681` | **Missed:** [1.2 times](speed-on-separate-machines.md#forwarded-appends). Into the full cache, owners limit it too |
+| A typical request within twice the limit | **Missed:** 2.4 times in the fill, and about 4 times in the full cache. A quarter of the shape has 1.9 to 2.0 |
+| Half of the p99 of `c647f681` | **Missed.** On the same machines it was level among 6 owners, and [a third lower](refreshes-on-840-servers.md) among 100 |
+| A full owner's CPU time: 1.25 times an empty one's | [1.19 to 1.22](full-servers.md), on a corrected benchmark on which the old code has 1.27 to 1.32 |
+| Light load within 10% of `7f9a478` | [Two of three rows](light-load.md); the wide shape is missed |
+
+**What stands in the way,** worst first:
+
+1. **A full cache's refreshes pass through the owners.** They read 61,000 objects a second and copied 400 to 500 MB, which tripled an owner's traffic and doubled its computing. Its log put then took 7.4 ms instead of 2.8, and a put's time at the owner 50 instead of 18.
+   Refreshes do not yield to clients. Copying between storage servers, or in a process that owns no shard, would take those bodies off the owners. Neither was built.
+2. **Batching trades packets for latency.** A gateway sends an owner 210 requests a second, so its hold of frames costs 6 ms. [Shorter waits](light-load.md#shorter-waits-on-separate-machines) gained 2.5 ms, for 45% more packets at owners.
+3. **The tail is that of a request's own gateway and owner,** and a key has one owner. [Perfect hedges](stalled-machines.md) around all other servers would gain 8% in the simulator.
+4. **A gateway's packets are nine tenths with clients** in a burst, and S3 has one request for each object.
+
+## The two earlier runs
+
 Two runs on 256 virtual machines, with TLS between nodes and default settings. Both had 40 gateways of four cores, 24 metadata servers, storage servers of one core, 20 load machines and one for `tenure verify`.
 
 - **The first,** at `b6ca44ba`, had 157 storage servers, and 15 machines for the backend: 421 cores.
@@ -46,7 +103,7 @@ into the full cache. A cell with three figures has the 50%, the 90% and the last
 | All at once: the backend's writes | 200 to 890 MB/s | 210 to 580 MB/s | More work. In the first run all 256 shards merged at the same time, and the mean put then took 102 ms against 59 |
 | **The end of the fill** | **No write for 110 s, an outage of 92 s, and 1,569 failed requests** | **200 million objects, and no failed request** | The first run's disks were full at 196 million: see [full-cache-disks.md](full-cache-disks.md) |
 
-## What it shows
+### What they show
 
 1. **A cache whose disks filled collapsed, and stayed damaged.** That was the worst gap. In the second run the limit of the disks bound within 2% of the cache's size, and 358 GiB or more stayed free.
 2. **The tail is that of the machines,** multiplied by five round trips. An owner needs half of its cores, so it saturates when the host takes the other half.
