@@ -44,9 +44,36 @@ The order was `c647f681`, the floor, `31b6fa3d`, three times, with 25 s of rest 
 | Of which the owners; the backend | 43, 44, 47; 29, 32, 32 | 50, 54, 51; 38, 40, 38 | |
 | The largest backend server, MiB | 148, 149, 152 | 214, 211, 211 | |
 
-Each build met 25 ms once, but the newer one's misses are ten times as large, and it takes 6% more CPU time. Their causes were not isolated.
+Each build met 25 ms once, but the newer one's misses are ten times as large, and it takes 6% more CPU time. The next section isolates the second cause, but not the first.
 Each build had one filled store, so the merges that it had left may differ. An object also has [17 more bytes](bugs/bug-1314-stale-if-match-with-an-md5-collision.md), and the newer build always followed the floor.
 A repetition with a timeline and without the floor exceeded its setup timeout, and has no result.
+
+## The CPU time is the pacer's, and the tail did not repeat
+
+Two more machines ran the same load without the floor. `9785cfae` also ran on the store that `c647f681` had filled, at cluster version 12, which disables the digests of `083e6ea6` and the held answers of `685bf370`.
+On the first machine the order was ABCCBA, with CPU profiles, and a run in memory as the only rest. On the second it was a Latin square without rest, and 8 GiB of synced writes preceded each run, to provoke the disk's slow state.
+**That failed: neither disk had a slow second.** No request failed, and no answer was unprotected. A semicolon separates the machines.
+
+| | `c647f681` | `9785cfae`, the same store | That, without `6373b053` | `9785cfae`, its own store |
+|---|---|---|---|---|
+| Median, ms | 9.0, 6.9; 8.2, 7.5, 7.5, 6.7 | 8.6, 5.9; 7.6, 8.6, 6.5, 6.6 | 8.5, 8.1, 7.1, 7.8 | 7.1, 7.8; 8.5, 7.2, 6.5, 7.8 |
+| p99, ms | 17, 14; 18, 15, 15, 14 | 17, 12; 20, 18, 13, 14 | 19, 16, 14, 15 | 14, 18; 21, 14, 13, 15 |
+| CPU time for each operation, µs | 198, 189; 194, 190, 191, 190 | 208, 203; 203, 202, 201, 202 | 198, 196, 189, 194 | 202, 204; 205, 199, 200, 202 |
+| Log batches, thousands | 24, 37; 28, 32, 32, 39 | 31, 56; 36, 31, 46, 46 | 28, 30, 36, 30 | 42, 36; 32, 40, 47, 35 |
+| Syncs of storage servers, thousands | 59, 72; 62, 71, 69, 71 | 61, 70; 60, 60, 66, 66 | 65, 66, 69, 68 | 66, 62; 61, 64, 65, 62 |
+
+The third column ran on the second machine only. There, the newer build takes 11 µs more, or 6%, on either store. **[The new pacer](light-load.md) accounts for 8 of them:** owners write 30% more log batches with it, and the median is about 0.5 ms lower.
+That is the trade which it was chosen for, and its peak was level, so it stays. The other 3 µs are within the variation between runs.
+
+My first guess was the digest, and was wrong. Its lookup takes 0.6 to 0.9 µs for each write in the owners' profiles. The index is 13% larger, 1,436 MiB against 1,273.
+The backend's memory depends on the store: `c647f681` had 209 to 211 MiB here. So do the merges that a prefill leaves. A run put 1.4 to 2.8 GiB into the backend, and one store's runs agreed within 13%.
+Those merges raised the disk's rate from about 290 MiB/s to 400 for the first 5 to 12 s. No append was forwarded on the second machine, and the early hedge added no bytes.
+
+With the stores in memory, the p99 was 15 and 12 ms at `c647f681`. It was **148,** 14 and 11 at `9785cfae`, and 15 without the digest's lookup. The outlier was that machine's first run, and its storage servers took 70 µs instead of 40.
+The first use of the virtual machine's memory would explain that, but was not verified. The CPU time was 195 to 213 µs against 177 and 166.
+
+So on a fast disk the tail has not regressed: all 12 runs met 25 ms. **Whether it has on a slow disk remains open.** The newer build sends that disk about the same bytes and writes while it is fast, but its held answers, its hedge and its pacer all react to a stall.
+Deciding that takes these four columns on a host that throttles, or under a limit of the device's bandwidth.
 
 ## Each interface
 
