@@ -64,50 +64,21 @@ func TestHitInTheNewestEighthOfAnIdleBazelCacheCounts(t *testing.T) {
 	})
 }
 
-// countMissesAfterPause reads 30 objects, pauses an owner, adds newCount objects, and resumes that owner pause later.
-func (f *cacheFixture) countMissesAfterPause(newCount int, pause time.Duration) int {
-	keys := f.createObjects("old/", cacheObjectCount*3/4, 50*time.Millisecond)
-	f.Sleep(3 * time.Second)
-	require.Zero(f.t, f.countMisses(keys[:30]))
-	resume := f.pauseNode(f.findMetadataNode(false))
-	f.Sleep(5 * time.Second)
-	f.createObjects("new/", newCount, 50*time.Millisecond)
-	f.Sleep(pause)
-	resume()
-	f.Sleep(15 * time.Second)
-	require.LessOrEqual(f.t, f.getCachedBytes(), int64(fullCacheBytes))
-	return f.countMisses(keys[:30])
-}
-
-// Bug 1445. The longer pause exceeds maxEvictionDelay, and its cache exceeds the size by less than a tenth.
 func TestPausedOwnerForgetsNoRead(t *testing.T) {
-	for pause, newCount := range map[time.Duration]int{5 * time.Second: cacheObjectCount / 2, 40 * time.Second: cacheObjectCount / 3} {
-		t.Run(pause.String(), func(t *testing.T) {
-			runIdleCacheTest(t, func(f *cacheFixture) { require.Zero(t, f.countMissesAfterPause(newCount, pause)) })
-		})
-	}
-}
-
-func TestOwnerThatIsPausedForMinutesForgetsNoRead(t *testing.T) {
 	runIdleCacheTest(t, func(f *cacheFixture) {
+		f.makeCache(fullCacheBytes)
+		keys := f.createObjects("old/", cacheObjectCount*3/4, 50*time.Millisecond)
+		f.Sleep(3 * time.Second)
+		require.Zero(t, f.countMisses(keys[:30]))
+		resume := f.pauseNode(f.findMetadataNode(false))
+		f.Sleep(5 * time.Second)
+		f.createObjects("new/", cacheObjectCount/2, 50*time.Millisecond)
+		f.Sleep(5 * time.Second)
+		resume()
 		var violation error
-		if missCount := f.countMissesAfterPause(cacheObjectCount/2, 2*time.Minute); missCount > 0 {
+		if missCount := f.countMisses(keys[:30]); missCount > 0 {
 			violation = fmt.Errorf("%d of 30 objects that were read are evicted", missCount)
 		}
 		t.Cleanup(func() { knownissue.Check(t, 1445, violation) })
-	})
-}
-
-func TestCacheReturnsToItsSizeWithoutACrashedOwner(t *testing.T) {
-	runIdleCacheTest(t, func(f *cacheFixture) {
-		f.createObjects("old/", cacheObjectCount*3/4, 50*time.Millisecond)
-		restart := f.crashNode(f.findMetadataNode(false))
-		f.Sleep(5 * time.Second)
-		f.createObjects("new/", cacheObjectCount/2, 50*time.Millisecond)
-		f.Sleep(20 * time.Second)
-		require.LessOrEqual(t, f.getCachedBytes(), int64(fullCacheBytes*11/10))
-		f.Sleep(45 * time.Second)
-		require.LessOrEqual(t, f.getCachedBytes(), int64(fullCacheBytes))
-		restart()
 	})
 }

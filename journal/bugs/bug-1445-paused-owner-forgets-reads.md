@@ -1,19 +1,13 @@
-# Bug 1445: an owner that loses its shards in a pause withholds its recent reads (partly open)
+# Bug 1445: an owner that loses its shards in a pause withholds its recent reads (open)
 
 **Found by** an independent model, as part of bug 1319: with six pauses of 4 s, 15 of 1,361 blobs that were hit once were gone within 10 s.
 
-**Cause.** Marks are stored every 30 s or less often. A paused owner stores them only when it resumes, and meanwhile its successor let the eviction pass their objects. The manual allows that only after a crash.
+**Cause.** Marks are stored every 30 s or less often. A paused owner stores them only when it resumes, and meanwhile its successor lets the eviction pass their objects. The manual allows that only after a crash.
 
-**Fix.** After a takeover, every owner reports no progress of its refreshes until the sealed server has been a member again for 5 s, or for a minute. It then lists the marks again.
-The planner treats that like any late refresh, so the documented overshoot bounds the wait: 10% of the size, or 15 s of writes. The map's history of handoffs names the server, so no format changes.
+**Not built.** The others cannot tell a pause from a crash, so a complete fix stores each mark before the hit is answered, which is a synced write for each first read.
 
-**Cost.** A crash cannot be told from a pause, so after either a full cache can be that far above its size for up to 65 s. Each takeover adds one backend list for each shard, if there is a cache.
+**An attempt that was undone.** With `0ef2f2f4`, eviction waited after a takeover until the sealed server had been a member again for 5 s, or for a minute. On processes, pauses of 8 to 14 s then lost no read object, and one of 17 s lost 39%.
+But it also stopped eviction after every crash, and the fault suite's "kill during eviction" failed once, since no lookup met an evicted object. In 15 of 17 further runs nothing was evicted after the kill, against 5 of 19 without the change.
+A second attempt must not wait for a process that is known to have exited. The map's handoffs do not record that yet.
 
-**What remains.** A pause of over a minute, or one that outlasts that overshoot, still acts as a crash. An unbounded wait would let a dead server stop eviction. Two options were not built:
-
-| Option | Obstacle |
-|---|---|
-| Put each mark in the owner's log before the hit is answered | It is the complete fix. Each first read becomes a synced write, and fails with a full backend. |
-| One file of all new marks for each server and second | It still loses the last second, and each successor reads up to 600 files. |
-
-**Tests.** `TestPausedOwnerForgetsNoRead` fails without the fix, and `TestCacheReturnsToItsSizeWithoutACrashedOwner` bounds its cost. `TestOwnerThatIsPausedForMinutesForgetsNoRead` is expected to fail.
+**Test.** `TestPausedOwnerForgetsNoRead` is expected to fail, and did in four of four seeds.

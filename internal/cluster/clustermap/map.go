@@ -101,7 +101,7 @@ type Map struct {
 	// DrainedNames lists, in ascending order, the servers that an operator has drained.
 	DrainedNames []string
 	Outcomes     []Outcome // Sorted by Request.ID.
-	// Handoffs is the recent history of ownership, for operators. It is sorted by Number. Only the timing of eviction depends on it.
+	// Handoffs is the recent history of ownership, for operators. It is sorted by Number, and no decision depends on it.
 	Handoffs []Handoff `msg:",omitempty"`
 	// Terms lists the latest terms from which this map derives, and ends with its own (R32).
 	Terms []Term `msg:",omitempty"`

@@ -42,16 +42,6 @@ type markStore struct {
 	spilledAt time.Duration
 	// caches is from the map of the latest followCaches.
 	caches []*clustermap.Bucket
-	sealed sealedMarksWait
-}
-
-// followTakeovers has every shard listed again once the sealed servers have had their time to store marks.
-func (m *markStore) followTakeovers(current *clustermap.Map) {
-	if runtime := m.Endpoint.Runtime; m.sealed.followTakeovers(current, runtime.Now(), runtime.GetWallTime()) {
-		for _, files := range m.shards {
-			files.isListed, files.listInterval = false, 0
-		}
-	}
 }
 
 // followCaches lets objects be marked again after a change of the settings under which marks are discarded or refused.

@@ -154,7 +154,6 @@ func (r *refresher) runRound() {
 func (r *refresher) queueDueMarks(current *clustermap.Map) {
 	r.marks.followCaches(current)
 	r.marks.followShards(current)
-	r.marks.followTakeovers(current)
 	r.hands.advanceHands(current, r.Endpoint.Runtime.Now(), r.options.getBucketInterval())
 	r.publishedHands.Store(new(r.hands.times))
 	due, takenBefore := r.marks.takeDueMarks(current, r.hands.times)
@@ -174,7 +173,7 @@ func hasReachedRefreshBefore(current *clustermap.Map, times cacheTimes) bool {
 }
 
 // recordProgress raises refreshedBefore, and reports whether that has reached what current asks for. A hit on an
-// object below refreshedBefore does not lower it, or a stream of such hits would stop eviction. The wait for a sealed server's marks resets it.
+// object below refreshedBefore does not lower it, or a stream of such hits would stop eviction.
 func (r *refresher) recordProgress(current *clustermap.Map, running []dueMark) (isComplete bool) {
 	before, shards := maps.Clone(r.takenBefore), slices.Sorted(maps.Keys(r.marks.shards))
 	for _, unfinished := range [][]dueMark{running, r.queue} {
@@ -187,17 +186,11 @@ func (r *refresher) recordProgress(current *clustermap.Map, running []dueMark) (
 			before[id] = min(max(before[id], r.refreshedBefore[id]), r.takenBefore[id])
 		}
 	}
-	isComplete = hasReachedRefreshBefore(current, before)
-	for _, cache := range r.marks.caches {
-		if r.marks.sealed.isDelayed(cache) {
-			delete(before, cache.ID)
-		}
-	}
 	isChanged := !maps.Equal(before, r.refreshedBefore)
 	r.mutex.Lock()
 	r.refreshedBefore, r.refreshedShards = before, shards
 	r.mutex.Unlock()
-	if isComplete && isChanged {
+	if isComplete = hasReachedRefreshBefore(current, before); isComplete && isChanged {
 		r.wakeReporter.Notify() // The planner may evict more.
 	}
 	return isComplete
