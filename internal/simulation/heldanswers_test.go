@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -217,6 +219,42 @@ func TestWaiverOfAnotherWitnessRenewsNoEndedWaiver(t *testing.T) {
 		f.waiveWitnesses(operator, witnesses[2].name)
 		require.Error(t, f.callGateway(f.writer, maxOutage, deleteKey), "bug 1791")
 	})
+}
+
+// The successor starts while the two witnesses stall again, and the third stalls after its start. All three return intact after the rollback.
+func TestServerThatStartsDuringAStallObeysNoEndedWaiver(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runRollbackFixture(t, 1, 3, func(f *rollbackFixture) {
+		witnesses := f.listNodes(roleStorage)
+		f.waiveAndResumeTwoWitnesses(f.StartProcess("operator"))
+		require.NoError(t, f.callGateway(f.writer, maxOutage, func(gateway *role.Gateway) error {
+			_, err := gateway.Store.PutObject((&workload{cluster: f.cluster}).newPayload().newInput(object.Write{Name: getName("key")}))
+			return err
+		}))
+		f.injectIntoEach(witnesses[:2], f.pauseNode)
+		f.owner.process.Crash()
+		f.startNode(f.successor)
+		if !f.waitForAllShards(f.successor) {
+			return
+		}
+		f.injectIntoEach(witnesses[2:], f.pauseNode)
+		f.Sleep(3 * time.Second)
+		snapshot := f.takeBackendSnapshot()
+		if f.callGateway(f.writer, maxOutage, deleteKey) != nil {
+			return
+		}
+		f.cutAllPower(nil)
+		f.Sleep(time.Second)
+		f.restartOnSnapshot(snapshot)
+		if f.waitForAllShards(f.successor) && f.callGateway(f.reader, recoveryTimeout, func(gateway *role.Gateway) error {
+			_, err := gateway.Store.HeadObject(getName("key"))
+			return err
+		}) == nil {
+			violation = errors.New("a delete was acknowledged under an ended waiver, and the key exists after a rollback")
+		}
+	})
+	knownissue.Check(t, 1810, violation)
 }
 
 // TestSeedsWithSilentWitnesses runs a fiftieth as many seeds as TestSeeds (R35).

@@ -12,6 +12,6 @@ A call that revokes the waiver was not built: every owner would have to read all
 
 **Cost.** A witness that returns and fails again needs another waiver before writes continue without it. The field `LineageReply.WaiverAge` is new.
 
-**Limit.** A metadata server that starts during the later stall has never heard from those witnesses, and still obeys the waiver.
+**Limit.** A metadata server that starts during the later stall has never heard from those witnesses, and still obeys the waiver: [bug 1810](bug-1810-new-metadata-server-obeys-an-ended-waiver.md).
 
 **Test.** `TestWaiverReleasesNoAnswerOnceItsWitnessesHaveReturned` failed before.
